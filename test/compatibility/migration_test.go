@@ -23,7 +23,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/migrate"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus/storage"
@@ -117,7 +117,7 @@ func (c *stoppedCluster) requireRefusedConversion(message string) {
 }
 
 // appendEntry adds command to the log of server. With isApplied, it advances the applied index to that entry.
-func (c *stoppedCluster) appendEntry(server string, command *state.Command, isApplied bool) {
+func (c *stoppedCluster) appendEntry(server string, command *commands.Command, isApplied bool) {
 	database, err := pebble.Open(c.getPath(server, "data/catalog"), storage.NewPebbleOptions(vfs.Default, slog.New(slog.DiscardHandler), func(err error) { c.Error(err) }))
 	require.NoError(c, err)
 	defer database.Close()
@@ -137,12 +137,12 @@ func (c *stoppedCluster) appendEntry(server string, command *state.Command, isAp
 	}
 }
 
-var deleteCommand = &state.Command{Request: &state.Request{Mutation: catalog.Mutation{Delete: &catalog.DeleteRequest{Bucket: bucket}}}}
+var deleteCommand = &commands.Command{Request: &commands.Request{Mutation: catalog.Mutation{Delete: &catalog.DeleteRequest{Bucket: bucket}}}}
 
 func TestMigrationRefusesAChangeThatNoVoterHasApplied(t *testing.T) {
 	c := newStoppedCluster(t, "0.2.0")
 	const voter = "g03s14"
-	c.appendEntry(voter, &state.Command{Tick: new(time.Second)}, false)
+	c.appendEntry(voter, &commands.Command{Tick: new(time.Second)}, false)
 	c.appendEntry("g04s14", deleteCommand, false)
 	before := hashFiles(t, filepath.Join(c.directory, "servers"))
 	c.exportAllServers()
@@ -150,7 +150,7 @@ func TestMigrationRefusesAChangeThatNoVoterHasApplied(t *testing.T) {
 	require.Equal(t, before, hashFiles(t, filepath.Join(c.directory, "servers")))
 
 	c.appendEntry(voter, deleteCommand, true)
-	c.appendEntry(voter, &state.Command{Tick: new(time.Second)}, false)
+	c.appendEntry(voter, &commands.Command{Tick: new(time.Second)}, false)
 	c.exportServers(voter)
 	require.Equal(t, voter, c.requireConversion())
 }

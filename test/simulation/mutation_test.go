@@ -50,7 +50,7 @@ var mutations = map[string]mutationCase{
 	}},
 	"restore-after-moves": {"restore", 10, `violation of (safety|liveness)`, []overlay.Edit{
 		mutation.NewEdit("catalog/service/controller.go", "c.service.runLocator(ctx)", "_ = ctx"),
-		mutation.NewEdit("catalog/state/statements.go", "case v.isUnconfirmed(record):", "case false:"),
+		mutation.NewEdit("catalog/state/queries/statements.go", "case v.IsUnconfirmed(record):", "case false:"),
 	}},
 	"cold-start-without-lineage": {"recovery-return", 5, `violation of safety`, []overlay.Edit{
 		mutation.NewEdit("consensus/lease.go", "if !n.options.skipsCensus {", "if false {"),

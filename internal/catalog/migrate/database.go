@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/consensus/pending"
@@ -85,7 +86,7 @@ func mayBeAcknowledged(entry *raftpb.Entry) bool {
 	if !hasCommand {
 		return entry.GetType() != raftpb.EntryNormal
 	}
-	var command state.Command
+	var command commands.Command
 	if codec.Unmarshal(encoded, &command) != nil {
 		return true
 	}

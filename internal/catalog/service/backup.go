@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -43,7 +43,7 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, re
 		return nil, err
 	}
 	description := &catalog.BackupSession{Voter: s.getSelf(), ID: rand.Uint64(), StartedAt: getWallTime()}
-	status, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+	status, err := readLinearizable(ctx, s, func(view *queries.View) (*catalog.Status, error) { return view.GetStatus(), nil })
 	if err != nil {
 		return nil, err
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -15,7 +15,7 @@ func (s *Service) registerCertificateQueries() {
 	registerHandler(s, catalog.CertificateEndpoint, s.handleCertificate)
 	registerQuery(s, catalog.CertificatesEndpoint,
 		func(peer *identity.Peer, _ *string) error { return requireServerOrOperator(peer) },
-		func(view *state.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
+		func(view *queries.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
 			return view.ListCertificates(*startAfter), nil
 		})
 }
@@ -44,12 +44,12 @@ func (s *Service) handleCertificate(ctx context.Context, peer *identity.Peer, su
 	if err := requireServerOrOperator(peer); err != nil && *subject != peer.GetSubject() {
 		return nil, err
 	}
-	query := func(view *state.View) (*catalog.PublishedCertificate, error) {
+	query := func(view *queries.View) (*catalog.PublishedCertificate, error) {
 		return view.GetCertificate(*subject), nil
 	}
 	if peer.IsServer() && (s.checkServing() != nil || s.host.GetStatus().Leader == 0) {
 		err := s.host.ReadLocal(func(reader pebble.Reader) (err error) {
-			published, err = state.Read(reader, query)
+			published, err = queries.Read(reader, query)
 			return err
 		})
 		if err == nil {

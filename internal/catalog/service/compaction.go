@@ -3,7 +3,7 @@ package service
 import (
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -13,7 +13,7 @@ const compactionDelay = 500 * time.Millisecond
 
 // requestCompaction asks for the compaction of a range in which a read met many deleted records, unless
 // the range is nil or another request is waiting. journal/decisions/catalog-scale.md has the measurements.
-func (s *Service) requestCompaction(sparse *state.KeyRange) {
+func (s *Service) requestCompaction(sparse *queries.KeyRange) {
 	if sparse == nil {
 		return
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -32,7 +34,7 @@ const (
 
 var errLeadershipLost = errors.New("the leadership has ended")
 
-// controller makes the leader's own decisions during one term. It continues the previous leader's state.GroupTimers, and
+// controller makes the leader's own decisions during one term. It continues the previous leader's schema.GroupTimers, and
 // every other timeout counts from the start of the term at the earliest.
 type controller struct {
 	service *Service
@@ -45,14 +47,14 @@ type controller struct {
 	// rebuilds holds the last that each group has reported, to this leader or an earlier one.
 	rebuilds map[topology.GroupID]catalog.Rebuild
 	// expectedChanges is replaced, never modified.
-	expectedChanges []*state.PlacementChange
+	expectedChanges []*commands.PlacementChange
 
 	lastTickAt          time.Duration
 	hasBacklog          bool
 	offeredConfigSerial uint64
 	formatVersion       int
 	health              healthTracker
-	storedTimers        map[topology.GroupID]state.GroupTimers
+	storedTimers        map[topology.GroupID]schema.GroupTimers
 	voters              voterChanger
 }
 
@@ -75,7 +77,7 @@ func (c *controller) run(ctx context.Context) error {
 		}
 		initialization.SignedConfig = c.service.options.Credentials.GetSignedConfig()
 	}
-	result, err := c.service.proposeCommand(ctx, state.NewInitializeCommand(initialization))
+	result, err := c.service.proposeCommand(ctx, commands.NewInitializeCommand(initialization))
 	if err != nil {
 		return err
 	}
@@ -119,9 +121,9 @@ func (c *controller) getFormatVersion() int {
 	return credentials.GetConfig().CatalogFormat
 }
 
-func (c *controller) newInitialization() *state.Initialization {
+func (c *controller) newInitialization() *commands.Initialization {
 	c.formatVersion = c.getFormatVersion()
-	return &state.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: c.formatVersion}
+	return &commands.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: c.formatVersion}
 }
 
 func (c *controller) runStep(ctx context.Context) error {
@@ -154,26 +156,26 @@ func (c *controller) runStep(ctx context.Context) error {
 	return nil
 }
 
-func (c *controller) planCommands(summary *state.Summary, status *consensus.Status) []*state.Command {
-	var commands []*state.Command
+func (c *controller) planCommands(summary *state.Summary, status *consensus.Status) []*commands.Command {
+	var planned []*commands.Command
 	if c.formatVersion < c.getFormatVersion() {
-		commands = append(commands, state.NewInitializeCommand(c.newInitialization()))
+		planned = append(planned, commands.NewInitializeCommand(c.newInitialization()))
 	}
 	if update := c.planServerUpdate(summary.Map, status); update != nil {
-		commands = append(commands, &state.Command{UpdateServers: update})
+		planned = append(planned, &commands.Command{UpdateServers: update})
 	}
 	if change := planPlacementChange(summary, c.health, c.now); change != nil {
 		c.service.options.Logger.Info("adding a placement", "groups", change.Groups, "replaces", change.Replaces)
-		commands = append(commands, &state.Command{ChangePlacement: change})
+		planned = append(planned, &commands.Command{ChangePlacement: change})
 	}
 	if command := c.planConfigUpdate(summary); command != nil {
-		commands = append(commands, command)
+		planned = append(planned, command)
 	}
 	if elapsed := c.now - c.lastTickAt; c.hasBacklog || elapsed >= min(maxTickInterval, summary.Config.Timing.Retention/8) {
 		c.lastTickAt = c.now
-		commands = append(commands, &state.Command{Tick: new(elapsed), GroupTimers: c.planTimerUpdate(summary)})
+		planned = append(planned, &commands.Command{Tick: new(elapsed), GroupTimers: c.planTimerUpdate(summary)})
 	}
-	return commands
+	return planned
 }
 
 // listVoters returns the sorted voters of status, and whether the lineage names them. Until it does, the catalog depends
@@ -184,8 +186,8 @@ func (c *controller) listVoters(status *consensus.Status) (voters []topology.Ser
 	return voters, current == nil || slices.Equal(voters, current.Voters)
 }
 
-func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *state.ServerUpdate {
-	update := &state.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
+func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *commands.ServerUpdate {
+	update := &commands.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
 	if voters, isSigned := c.listVoters(status); isSigned && !slices.Equal(voters, clusterMap.Voters) {
 		update.Voters = voters
 	}
@@ -197,7 +199,7 @@ func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensu
 
 // planConfigUpdate offers the applied configuration if it is newer than the catalog's, as it
 // is after a restore from an older backup.
-func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
+func (c *controller) planConfigUpdate(summary *state.Summary) *commands.Command {
 	credentials := c.service.options.Credentials
 	applied, signed := credentials.GetAppliedConfig()
 	if applied.Serial <= max(summary.Config.Serial, c.offeredConfigSerial) {
@@ -206,5 +208,5 @@ func (c *controller) planConfigUpdate(summary *state.Summary) *state.Command {
 	c.offeredConfigSerial = applied.Serial
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map),
 		ApplyConfig: &catalog.ApplyConfigRequest{Signed: signed}}
-	return &state.Command{Request: &state.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}
+	return &commands.Command{Request: &commands.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}
 }

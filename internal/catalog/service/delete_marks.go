@@ -9,7 +9,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
@@ -43,7 +44,7 @@ type deleteMarkBroadcast struct {
 }
 
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
-func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) error {
+func (s *Service) markDelete(mutation *catalog.Mutation, result *commands.Result) error {
 	summary, isDelete := s.machine.GetSummary(), mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil
 	isRemoval, bucket := isDelete || mutation.DeleteBucket != nil, mutation.DescribeAccess().Bucket
 	// An overwrite counts, because the delete of its version would leave only a mark with sequence 0.
@@ -58,7 +59,7 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 	if !changesBackup && !isRemoval {
 		return nil
 	}
-	sequence, err := readLocal(s, func(view *state.View) uint64 {
+	sequence, err := readLocal(s, func(view *queries.View) uint64 {
 		if changesBackup {
 			return view.GetBackupSequence()
 		}
@@ -83,7 +84,7 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *state.Result) e
 func (s *Service) runDeleteMarks(ctx context.Context) {
 	storedSequences := map[string]uint64{}
 	for wait.Sleep(ctx, deleteMarkPollInterval) == nil {
-		sequences, _ := readLocal(s, (*state.View).ListChangedBuckets) // The next iteration repeats a failed read.
+		sequences, _ := readLocal(s, (*queries.View).ListChangedBuckets) // The next iteration repeats a failed read.
 		maps.DeleteFunc(sequences, func(bucket string, sequence uint64) bool { return storedSequences[bucket] == sequence })
 		newestFirst := slices.SortedFunc(maps.Keys(sequences), func(a, b string) int { return cmp.Or(cmp.Compare(sequences[b], sequences[a]), cmp.Compare(a, b)) })
 		for _, bucket := range newestFirst[:min(len(newestFirst), maxResentMarkCount)] {

@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -56,21 +56,21 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 
 // registerQuery registers a linearizable read. authorize also validates the request.
 func registerQuery[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
-	authorize func(*identity.Peer, *Request) error, query func(*state.View, *identity.Peer, *Request) (*Value, error)) {
+	authorize func(*identity.Peer, *Request) error, query func(*queries.View, *identity.Peer, *Request) (*Value, error)) {
 	registerHandler(s, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		if err := authorize(peer, request); err != nil {
 			return nil, err
 		}
-		return readLinearizable(ctx, s, func(view *state.View) (*Value, error) { return query(view, peer, request) })
+		return readLinearizable(ctx, s, func(view *queries.View) (*Value, error) { return query(view, peer, request) })
 	})
 }
 
-func readLinearizable[Value any](ctx context.Context, s *Service, query func(*state.View) (*Value, error)) (value *Value, err error) {
+func readLinearizable[Value any](ctx context.Context, s *Service, query func(*queries.View) (*Value, error)) (value *Value, err error) {
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
 	err = s.host.ReadLinearizable(ctx, func(reader pebble.Reader) (err error) {
-		value, err = state.Read(reader, func(view *state.View) (*Value, error) {
+		value, err = queries.Read(reader, func(view *queries.View) (*Value, error) {
 			defer func() { s.requestCompaction(view.SparseRange) }()
 			return query(view)
 		})

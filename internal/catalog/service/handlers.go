@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -54,14 +54,14 @@ func (s *Service) registerBucketQueries() {
 		return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
 	}
 	registerQuery(s, catalog.ListReducedEndpoint, authorizeListing,
-		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
 			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
 				return nil, err
 			}
 			return view.ListReducedObjects(request, s.options.Credentials.GetConfig().Dimension)
 		})
 	registerQuery(s, catalog.ListEndpoint, authorizeListing,
-		func(view *state.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
 			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
 				return nil, err
 			}
@@ -71,19 +71,19 @@ func (s *Service) registerBucketQueries() {
 		func(peer *identity.Peer, request *catalog.BucketReference) error {
 			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.Bucket, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.Bucket, error) {
 			return view.GetBucket(request.Name)
 		})
 	registerQuery(s, catalog.BucketsEndpoint, requireClient,
-		func(view *state.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
+		func(view *queries.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
 			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) }), nil
 		})
 	registerQuery(s, catalog.RetiredDisksEndpoint, requireClient,
-		func(view *state.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {
+		func(view *queries.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {
 			return view.ListRetiredDisks(), nil
 		})
 	registerQuery(s, catalog.UsageEndpoint, requireClient,
-		func(view *state.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
+		func(view *queries.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {
 			if peer.CanOperate() {
 				return view.ListUsage(request.StartAfter), nil
 			}
@@ -94,28 +94,28 @@ func (s *Service) registerBucketQueries() {
 			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
 			return peer.RequireGrant(peer.CanAdminister(bucket) || peer.CanOperate(), "admin", bucket)
 		},
-		func(view *state.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
+		func(view *queries.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
 			return view.ListAuditRecords(query), nil
 		})
 }
 
 func (s *Service) registerUploadQueries() {
 	registerQuery(s, catalog.UploadEndpoint, authorizeUpload,
-		func(view *state.View, _ *identity.Peer, reference *catalog.UploadReference) (*catalog.Upload, error) {
+		func(view *queries.View, _ *identity.Peer, reference *catalog.UploadReference) (*catalog.Upload, error) {
 			return view.GetUpload(reference)
 		})
 	registerQuery(s, catalog.PartsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListPartsRequest) error {
 			return authorizeUpload(peer, &request.Upload)
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
 			return view.ListParts(request)
 		})
 	registerQuery(s, catalog.UploadsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListUploadsRequest) error {
 			return cmp.Or(request.Validate(), requireAnyGrant(peer, request.Bucket))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.ListUploadsRequest) (*catalog.ListUploadsResponse, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ListUploadsRequest) (*catalog.ListUploadsResponse, error) {
 			return view.ListUploads(request)
 		})
 }
@@ -123,38 +123,38 @@ func (s *Service) registerUploadQueries() {
 func (s *Service) registerSegmentQueries() {
 	registerQuery(s, catalog.SegmentsEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
-		func(view *state.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
+		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
 			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) })), nil
 		})
 	registerQuery(s, catalog.IndexEndpoint,
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrOperator(peer) },
-		func(view *state.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {
 			return view.ListPlacementSegments(request), nil
 		})
 	registerQuery(s, catalog.ReferencesEndpoint,
 		func(peer *identity.Peer, request *catalog.ReferencesRequest) error {
 			return cmp.Or(peer.RequireOperator(), catalog.ValidateBucketName(request.Bucket))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.ReferencesRequest) (*catalog.ReferencesPage, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ReferencesRequest) (*catalog.ReferencesPage, error) {
 			return view.ListSegmentReferences(request), nil
 		})
 	registerQuery(s, catalog.SupersededEndpoint,
 		func(peer *identity.Peer, _ *catalog.Empty) error { return peer.RequireOperator() },
-		func(view *state.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.SupersededSegments, error) {
+		func(view *queries.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.SupersededSegments, error) {
 			return view.ListSupersededSegments(), nil
 		})
 	registerQuery(s, catalog.DeadLogEndpoint,
 		func(peer *identity.Peer, request *catalog.DeadLogRequest) error {
 			return requireGroupMember(peer, request.Group)
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.DeadLogRequest) (*catalog.DeadLogPage, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.DeadLogRequest) (*catalog.DeadLogPage, error) {
 			return view.ListDeadSegments(request), view.CheckOrigin(request.Origin)
 		})
 	registerQuery(s, catalog.ClassifyEndpoint,
 		func(peer *identity.Peer, request *catalog.ClassifyRequest) error {
 			return cmp.Or(catalog.CheckBatchSize(len(request.Shares)), requireGroupMember(peer, request.Group))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.ClassifyRequest) (*[]catalog.Statement, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ClassifyRequest) (*[]catalog.Statement, error) {
 			return new(view.ClassifyShares(request)), view.CheckOrigin(request.Origin)
 		})
 }

@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -15,7 +15,7 @@ func (s *Service) GetLocalStatus() (status catalog.Status) {
 	}
 	// A member that cannot read its state stops, and the next leader reports the status.
 	_ = s.host.ReadLocal(func(reader pebble.Reader) error {
-		stored, err := state.Read(reader, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+		stored, err := queries.Read(reader, func(view *queries.View) (*catalog.Status, error) { return view.GetStatus(), nil })
 		if err == nil {
 			status = *stored
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
@@ -22,8 +23,8 @@ type groupHolders map[topology.GroupID][]mrlrc.ShareSet
 
 // locateEntries probes placement for entries, and then all groups of the zones in which some entry lacks rank.
 func (s *Service) locateEntries(ctx context.Context, placement *topology.Placement,
-	entries []catalog.IndexEntry) (locations []state.SegmentLocation, merges []state.SegmentMerge) {
-	locations = make([]state.SegmentLocation, len(entries))
+	entries []catalog.IndexEntry) (locations []commands.SegmentLocation, merges []commands.SegmentMerge) {
+	locations = make([]commands.SegmentLocation, len(entries))
 	for position, entry := range entries {
 		locations[position].Sequence = entry.Sequence
 	}
@@ -122,7 +123,7 @@ func maximizeRank(config *topology.Config, preferred []topology.GroupID, base mr
 
 // selectMerge returns nil unless the segment is unreadable in every placement, and readable in the union of all groups.
 // If a zone's shares are in more than two groups, the next merge starts when this one has filled its target.
-func selectMerge(summary *state.Summary, current []topology.GroupID, dimension int, getShares func(topology.GroupID) mrlrc.ShareSet) *state.SegmentMerge {
+func selectMerge(summary *state.Summary, current []topology.GroupID, dimension int, getShares func(topology.GroupID) mrlrc.ShareSet) *commands.SegmentMerge {
 	config := summary.Config
 	target, targetShares := maximizeRank(config, current, mrlrc.ShareSet{}, getShares)
 	if config.Shape.GetRank(targetShares) >= dimension {
@@ -145,5 +146,5 @@ func selectMerge(summary *state.Summary, current []topology.GroupID, dimension i
 			}
 		}
 	}
-	return &state.SegmentMerge{Source: source, Target: target}
+	return &commands.SegmentMerge{Source: source, Target: target}
 }

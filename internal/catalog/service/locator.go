@@ -10,6 +10,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -56,7 +58,7 @@ func canReachRank(summary *state.Summary) bool {
 // locatePlacement tries the placement's unconfirmed segments again, and then examines those that have not been.
 func (s *Service) locatePlacement(ctx context.Context, placement *topology.Placement) error {
 	for afterSequence := uint64(0); ; {
-		entries, err := readLocal(s, func(view *state.View) []catalog.IndexEntry {
+		entries, err := readLocal(s, func(view *queries.View) []catalog.IndexEntry {
 			return view.ListUnconfirmedSegments(placement.ID, afterSequence)
 		})
 		if err != nil {
@@ -66,7 +68,7 @@ func (s *Service) locatePlacement(ctx context.Context, placement *topology.Place
 			return s.examinePlacement(ctx, placement)
 		}
 		locations, merges := s.locateEntries(ctx, placement, entries)
-		locations = slices.DeleteFunc(locations, func(location state.SegmentLocation) bool {
+		locations = slices.DeleteFunc(locations, func(location commands.SegmentLocation) bool {
 			return location.Groups == nil && !location.IsConfirmed
 		})
 		if err := s.proposeLocations(ctx, placement, locations, merges); err != nil {
@@ -78,7 +80,7 @@ func (s *Service) locatePlacement(ctx context.Context, placement *topology.Place
 
 func (s *Service) examinePlacement(ctx context.Context, placement *topology.Placement) error {
 	for {
-		page, err := readLocal(s, func(view *state.View) *catalog.IndexPage {
+		page, err := readLocal(s, func(view *queries.View) *catalog.IndexPage {
 			totals := view.GetPlacementTotals(placement.ID)
 			if !totals.HasUnexaminedSegments() {
 				return nil
@@ -88,14 +90,14 @@ func (s *Service) examinePlacement(ctx context.Context, placement *topology.Plac
 		if page == nil {
 			return err
 		}
-		update := &state.LocationUpdate{Placement: *placement, ExaminedSequence: page.Totals.RestoredSequence}
+		update := &commands.LocationUpdate{Placement: *placement, ExaminedSequence: page.Totals.RestoredSequence}
 		if page.IsTruncated {
 			update.ExaminedSequence = min(update.ExaminedSequence, page.Entries[len(page.Entries)-1].Sequence)
 		}
 		entries := slices.DeleteFunc(page.Entries, func(entry catalog.IndexEntry) bool { return entry.Sequence > update.ExaminedSequence })
 		// The update below confirms the segments that are where the catalog says.
 		locations, merges := s.locateEntries(ctx, placement, entries)
-		locations = slices.DeleteFunc(locations, func(location state.SegmentLocation) bool {
+		locations = slices.DeleteFunc(locations, func(location commands.SegmentLocation) bool {
 			return location.Groups == nil && location.IsConfirmed
 		})
 		if err := s.proposeLocations(ctx, placement, locations, merges); err != nil {
@@ -110,22 +112,22 @@ func (s *Service) examinePlacement(ctx context.Context, placement *topology.Plac
 	}
 }
 
-func (s *Service) proposeLocations(ctx context.Context, placement *topology.Placement, locations []state.SegmentLocation, merges []state.SegmentMerge) error {
+func (s *Service) proposeLocations(ctx context.Context, placement *topology.Placement, locations []commands.SegmentLocation, merges []commands.SegmentMerge) error {
 	for chunk := range slices.Chunk(locations, locationChunkLength) {
-		if err := s.proposeLocationUpdate(ctx, &state.LocationUpdate{Placement: *placement, Locations: chunk}); err != nil {
+		if err := s.proposeLocationUpdate(ctx, &commands.LocationUpdate{Placement: *placement, Locations: chunk}); err != nil {
 			return err
 		}
 	}
 	for chunk := range slices.Chunk(merges, locationChunkLength) {
-		if err := s.proposeLocationUpdate(ctx, &state.LocationUpdate{Placement: *placement, Merges: chunk}); err != nil {
+		if err := s.proposeLocationUpdate(ctx, &commands.LocationUpdate{Placement: *placement, Merges: chunk}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Service) proposeLocationUpdate(ctx context.Context, update *state.LocationUpdate) error {
-	result, err := s.proposeCommand(ctx, &state.Command{UpdateLocations: update})
+func (s *Service) proposeLocationUpdate(ctx context.Context, update *commands.LocationUpdate) error {
+	result, err := s.proposeCommand(ctx, &commands.Command{UpdateLocations: update})
 	if err != nil {
 		return err
 	}
@@ -133,9 +135,9 @@ func (s *Service) proposeLocationUpdate(ctx context.Context, update *state.Locat
 }
 
 // readLocal runs query on this voter's state, without a barrier.
-func readLocal[Value any](s *Service, query func(*state.View) Value) (value Value, err error) {
+func readLocal[Value any](s *Service, query func(*queries.View) Value) (value Value, err error) {
 	err = s.host.ReadLocal(func(reader pebble.Reader) error {
-		result, err := state.Read(reader, func(view *state.View) (*Value, error) { return new(query(view)), nil })
+		result, err := queries.Read(reader, func(view *queries.View) (*Value, error) { return new(query(view)), nil })
 		if err == nil {
 			value = *result
 		}

@@ -8,7 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -17,7 +18,7 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
 		return nil, err
 	}
-	version, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Version, error) {
+	version, err := readLinearizable(ctx, s, func(view *queries.View) (*catalog.Version, error) {
 		version, err := view.LookupVersion(request)
 		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err)
 	})
@@ -29,7 +30,7 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 
 func (s *Service) registerPartPages() {
 	registerQuery(s, catalog.PartPagesEndpoint, requireClient,
-		func(view *state.View, peer *identity.Peer, request *catalog.PartPagesRequest) (*[]catalog.PartPage, error) {
+		func(view *queries.View, peer *identity.Peer, request *catalog.PartPagesRequest) (*[]catalog.PartPage, error) {
 			return new(view.GetPartPages(request, peer.CanRead)), nil
 		})
 }
@@ -39,7 +40,7 @@ func (s *Service) registerRecentReplacement() {
 		func(peer *identity.Peer, key *catalog.KeyReference) error {
 			return authorizeLookup(peer, key.Bucket, key.Key)
 		},
-		func(view *state.View, _ *identity.Peer, key *catalog.KeyReference) (*bool, error) {
+		func(view *queries.View, _ *identity.Peer, key *catalog.KeyReference) (*bool, error) {
 			return new(view.HasRecentReplacement(key, s.options.Credentials.GetConfig().Timing.Retention)), nil
 		})
 }
@@ -58,8 +59,8 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	}
 	lookup := &catalog.LookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
 	var response *catalog.StampedLookupResponse
-	stamp, err := s.host.ReadStamped(ctx, state.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
-		response, err = state.Read(reader, func(view *state.View) (*catalog.StampedLookupResponse, error) {
+	stamp, err := s.host.ReadStamped(ctx, commands.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
+		response, err = queries.Read(reader, func(view *queries.View) (*catalog.StampedLookupResponse, error) {
 			return s.answerStampedLookup(view, lookup)
 		})
 		return err
@@ -78,7 +79,7 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 }
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
-func (s *Service) answerStampedLookup(view *state.View, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
+func (s *Service) answerStampedLookup(view *queries.View, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
 	version, err := view.LookupVersion(request)
 	if err := s.checkLookupNotBlocked(view, request.Bucket, version); err != nil {
 		return nil, err

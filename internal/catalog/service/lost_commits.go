@@ -9,6 +9,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -20,7 +22,7 @@ const (
 )
 
 // checkNotBlocked is that of view. It reads no record unless a restore awaits its release.
-func (s *Service) checkNotBlocked(view *state.View, bucket string) error {
+func (s *Service) checkNotBlocked(view *queries.View, bucket string) error {
 	if summary := s.machine.GetSummary(); summary != nil && summary.ProtectedEpochEnd == 0 {
 		return nil
 	}
@@ -28,7 +30,7 @@ func (s *Service) checkNotBlocked(view *state.View, bucket string) error {
 }
 
 // checkLookupNotBlocked exempts a version that was written after the restore, because no lost commit follows it. version may be nil.
-func (s *Service) checkLookupNotBlocked(view *state.View, bucket string, version *catalog.Version) error {
+func (s *Service) checkLookupNotBlocked(view *queries.View, bucket string, version *catalog.Version) error {
 	if summary := s.machine.GetSummary(); summary != nil && version != nil && version.Head.Descriptor.UploadEpoch >= summary.ProtectedEpochEnd {
 		return nil
 	}
@@ -39,7 +41,7 @@ func (s *Service) checkLookupNotBlocked(view *state.View, bucket string, version
 func (s *Service) runLostCommitSurvey(ctx context.Context) {
 	answers := map[topology.ServerID][]string{}
 	for {
-		needsSurvey, err := readLocal(s, (*state.View).NeedsLostCommitSurvey)
+		needsSurvey, err := readLocal(s, (*queries.View).NeedsLostCommitSurvey)
 		if err == nil && !needsSurvey || wait.Sleep(ctx, lostCommitPollInterval) != nil {
 			return
 		}
@@ -54,7 +56,7 @@ func (s *Service) runLostCommitSurvey(ctx context.Context) {
 // surveyLostCommits adds to answers, and proposes them once the other servers cannot hold all shares of a commit.
 func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary, answers map[topology.ServerID][]string) error {
 	restoreEpoch := summary.ProtectedEpochEnd
-	backupSequence, err := readLocal(s, (*state.View).GetRestoredBackupSequence)
+	backupSequence, err := readLocal(s, (*queries.View).GetRestoredBackupSequence)
 	if err != nil {
 		return err
 	}
@@ -71,8 +73,8 @@ func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary,
 	slices.Sort(buckets)
 	for buckets = slices.Compact(buckets); ; buckets = buckets[catalog.MaxListLimit:] {
 		count := min(len(buckets), catalog.MaxListLimit)
-		survey := &state.LostCommitSurvey{RestoreEpoch: restoreEpoch, Buckets: buckets[:count], IsComplete: count == len(buckets)}
-		if _, err := s.proposeCommand(ctx, &state.Command{RecordLostCommits: survey}); err != nil || survey.IsComplete {
+		survey := &commands.LostCommitSurvey{RestoreEpoch: restoreEpoch, Buckets: buckets[:count], IsComplete: count == len(buckets)}
+		if _, err := s.proposeCommand(ctx, &commands.Command{RecordLostCommits: survey}); err != nil || survey.IsComplete {
 			return err
 		}
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -33,7 +34,7 @@ func (s *Service) handleMutation(ctx context.Context, peer *identity.Peer, mutat
 }
 
 func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, mutation *catalog.Mutation) (*catalog.MutationResult, error) {
-	command, err := state.NewRequestCommand(s.options.Credentials.GetConfig(), peer, mutation)
+	command, err := commands.NewRequestCommand(s.options.Credentials.GetConfig(), peer, mutation)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +95,7 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 }
 
 // proposeRequest proposes the mutation in command, unless its ticket does not show that the sender still waits for it.
-func (s *Service) proposeRequest(ctx context.Context, command *state.Command) (*state.Result, error) {
+func (s *Service) proposeRequest(ctx context.Context, command *commands.Command) (*commands.Result, error) {
 	attempt := s.ordering.StartAttempt(&command.Request.Mutation)
 	defer attempt.Close()
 	if err := attempt.WaitForPredecessors(ctx); err != nil {
@@ -103,7 +104,7 @@ func (s *Service) proposeRequest(ctx context.Context, command *state.Command) (*
 	command.Request.Mutation.Ticket = catalog.Ticket{}
 	result, err := s.proposeCommandIf(ctx, command, attempt.Admit)
 	if attempt.NextTicket.IsReserved {
-		result = &state.Result{MutationResult: catalog.MutationResult{
+		result = &commands.Result{MutationResult: catalog.MutationResult{
 			Code: errcode.Unavailable, Message: "a later change of the same key or setting overtook the request; try again", IsProvisional: true,
 		}}
 	} else if err != nil {
@@ -124,7 +125,7 @@ func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, referen
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
-	getResult := func(view *state.View) (*catalog.StoredResult, error) {
+	getResult := func(view *queries.View) (*catalog.StoredResult, error) {
 		return view.GetResult(peer.Name, reference), nil
 	}
 	waitContext, cancel := context.WithTimeout(ctx, resultWaitTimeout)
@@ -133,7 +134,7 @@ func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, referen
 		var stored *catalog.StoredResult
 		changed := s.machine.WatchState()
 		err := s.host.ReadLocal(func(reader pebble.Reader) (err error) {
-			stored, err = state.Read(reader, getResult)
+			stored, err = queries.Read(reader, getResult)
 			return err
 		})
 		if err != nil || stored.Result != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -33,7 +34,7 @@ func newPlacementPlanner(summary *state.Summary, health healthTracker, now time.
 // planPlacementChange returns the most urgent change, or nil: first a move away from a lost or draining
 // group, then another target for the rest of a move, then a placement for writes if all have a full group,
 // then a move that balances a zone, then a new placement for a cluster that has grown.
-func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *state.PlacementChange {
+func planPlacementChange(summary *state.Summary, health healthTracker, now time.Duration) *commands.PlacementChange {
 	p := newPlacementPlanner(summary, health, now)
 	if change := p.planEvacuation(p.Config.Timing.GracePeriod); change != nil {
 		return change
@@ -62,7 +63,7 @@ func planPlacementChange(summary *state.Summary, health healthTracker, now time.
 }
 
 // predictEvacuations returns the moves that planPlacementChange will make within moveNoticePeriod if no group's health changes.
-func predictEvacuations(summary *state.Summary, health healthTracker, now time.Duration) (changes []*state.PlacementChange) {
+func predictEvacuations(summary *state.Summary, health healthTracker, now time.Duration) (changes []*commands.PlacementChange) {
 	p := newPlacementPlanner(summary, health, now)
 	for {
 		change := p.planEvacuation(p.Config.Timing.GracePeriod - moveNoticePeriod)
@@ -75,7 +76,7 @@ func predictEvacuations(summary *state.Summary, health healthTracker, now time.D
 	}
 }
 
-func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.PlacementChange {
+func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *commands.PlacementChange {
 	for _, placement := range p.writable {
 		groups := slices.Clone(placement.Groups)
 		for zone, group := range placement.Groups {
@@ -105,7 +106,7 @@ func (p *placementPlanner) planEvacuation(gracePeriod time.Duration) *state.Plac
 			}
 		}
 		if !slices.Equal(groups, placement.Groups) {
-			return &state.PlacementChange{Replaces: placement.ID, Groups: groups}
+			return &commands.PlacementChange{Replaces: placement.ID, Groups: groups}
 		}
 	}
 	return nil
@@ -121,7 +122,7 @@ func excludeUnlessAll(groups []topology.GroupID, isExcluded func(topology.GroupI
 
 // planSplit gives the rest of a move another target once its own has filled. planEvacuation has found no group with room for
 // the whole placement.
-func (p *placementPlanner) planSplit() *state.PlacementChange {
+func (p *placementPlanner) planSplit() *commands.PlacementChange {
 	gracePeriod := p.Config.Timing.GracePeriod
 	for _, source := range p.Map.Placements {
 		successor := p.Map.FindPlacement(source.Successor)
@@ -139,7 +140,7 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 				// The segments that have not moved need no space on a source that still has their shares.
 				groups[zone] = source.Groups[zone]
 				if slices.Contains(p.listServingGroups(zone), groups[zone]) && p.health.hasFullRank(groups[zone], source.ID) {
-					return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
+					return &commands.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
 				}
 				continue
 			}
@@ -149,9 +150,9 @@ func (p *placementPlanner) planSplit() *state.PlacementChange {
 			case !p.canCommitMove(&source, groups):
 				continue
 			case health.hasSegments[successor.ID]:
-				return &state.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
+				return &commands.PlacementChange{Replaces: source.ID, Groups: groups, FormerSuccessor: successor.ID}
 			case p.now-health.lastSpareAt > gracePeriod:
-				return &state.PlacementChange{Replaces: successor.ID, Groups: groups}
+				return &commands.PlacementChange{Replaces: successor.ID, Groups: groups}
 			}
 		}
 	}
@@ -212,7 +213,7 @@ func (p *placementPlanner) listServingGroups(zone int) []topology.GroupID {
 }
 
 // planRebalance moves a placement from the zone's fullest group to its emptiest, if they differ by two.
-func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
+func (p *placementPlanner) planRebalance(zone int) *commands.PlacementChange {
 	counts := map[topology.GroupID]int{}
 	for _, placement := range p.writable {
 		counts[placement.Groups[zone]]++
@@ -230,13 +231,13 @@ func (p *placementPlanner) planRebalance(zone int) *state.PlacementChange {
 }
 
 // selectMovedPlacement returns nil if no settled placement of source fits on every member of target.
-func (p *placementPlanner) selectMovedPlacement(zone int, source, target topology.GroupID) *state.PlacementChange {
-	var best *state.PlacementChange
+func (p *placementPlanner) selectMovedPlacement(zone int, source, target topology.GroupID) *commands.PlacementChange {
+	var best *commands.PlacementChange
 	for _, placement := range p.writable {
 		if placement.Groups[zone] != source || slices.ContainsFunc(placement.Groups, p.isUnsettled) || p.health[target].oversizedForMember[placement.ID] {
 			continue
 		}
-		change := &state.PlacementChange{Replaces: placement.ID, Groups: slices.Clone(placement.Groups)}
+		change := &commands.PlacementChange{Replaces: placement.ID, Groups: slices.Clone(placement.Groups)}
 		change.Groups[zone] = target
 		if best == nil || p.countMeetings(change.Groups, zone) < p.countMeetings(best.Groups, zone) {
 			best = change
@@ -263,7 +264,7 @@ func (p *placementPlanner) countMeetings(groups []topology.GroupID, zone int) in
 }
 
 // planAddition adds a placement while there are fewer than a new cluster of this size would have.
-func (p *placementPlanner) planAddition() *state.PlacementChange {
+func (p *placementPlanner) planAddition() *commands.PlacementChange {
 	largestZone := 0
 	for zone := range p.receivers {
 		largestZone = max(largestZone, len(p.listServingGroups(zone)))
@@ -276,7 +277,7 @@ func (p *placementPlanner) planAddition() *state.PlacementChange {
 
 // selectNewPlacement returns a further placement of receivers without isExcluded, or nil. It waits until all receivers have settled, so
 // that existing data is balanced first.
-func (p *placementPlanner) selectNewPlacement(isExcluded func(topology.GroupID) bool) *state.PlacementChange {
+func (p *placementPlanner) selectNewPlacement(isExcluded func(topology.GroupID) bool) *commands.PlacementChange {
 	var groups []topology.GroupID
 	for _, receivers := range p.receivers {
 		receivers = slices.DeleteFunc(slices.Clone(receivers), isExcluded)
@@ -289,5 +290,5 @@ func (p *placementPlanner) selectNewPlacement(isExcluded func(topology.GroupID) 
 	if slices.ContainsFunc(p.writable, func(placement topology.Placement) bool { return slices.Equal(placement.Groups, groups) }) {
 		return nil
 	}
-	return &state.PlacementChange{Groups: groups}
+	return &commands.PlacementChange{Groups: groups}
 }

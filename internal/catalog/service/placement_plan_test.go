@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -37,7 +38,7 @@ func (c *plannedCluster) setUpCount(group topology.GroupID, upCount int) {
 }
 
 // advanceClock returns the changes that the planner starts together after elapsed.
-func (c *plannedCluster) advanceClock(elapsed time.Duration) (changes []*state.PlacementChange) {
+func (c *plannedCluster) advanceClock(elapsed time.Duration) (changes []*commands.PlacementChange) {
 	c.now += elapsed
 	c.health.updateGroups(&c.Summary, c.now)
 	for change := planPlacementChange(&c.Summary, c.health, c.now); change != nil; change = planPlacementChange(&c.Summary, c.health, c.now) {
@@ -170,7 +171,7 @@ func TestMoveLeavesATargetWithoutSpace(t *testing.T) {
 		c.setUpCount(5, upCount)
 		c.setFullCount(5, fullCount)
 		changes := c.advanceClock(c.Config.Timing.GracePeriod + time.Second)
-		require.Equal(t, []*state.PlacementChange{{Replaces: 2, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}, changes)
+		require.Equal(t, []*commands.PlacementChange{{Replaces: 2, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}, changes)
 		require.Empty(t, c.advanceClock(time.Hour))
 	}
 }
@@ -181,12 +182,12 @@ func TestMoveDoesNotAlternateBetweenTargetsWithoutRoom(t *testing.T) {
 	c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
 	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
 	c.setFullCount(5, 2)
-	planEvacuation := func(spareBytes int64) *state.PlacementChange {
+	planEvacuation := func(spareBytes int64) *commands.PlacementChange {
 		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 400, 2: 600}, map[topology.GroupID]int64{5: -1, 10: spareBytes}, nil, time.Hour)
 		return newPlacementPlanner(&c.Summary, c.health, time.Hour).planEvacuation(c.Config.Timing.GracePeriod)
 	}
 	require.Nil(t, planEvacuation(999))
-	require.Equal(t, &state.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 1, 2, 3, 4}}, planEvacuation(1000))
+	require.Equal(t, &commands.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 1, 2, 3, 4}}, planEvacuation(1000))
 }
 
 func TestShortMaintenanceDoesNotRestartTheGracePeriod(t *testing.T) {
@@ -220,7 +221,7 @@ func TestTimeWithoutRoomSurvivesAnElection(t *testing.T) {
 	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
 	c.Map.FindGroup(0).State = topology.GroupDraining
 	gracePeriod := c.Config.Timing.GracePeriod
-	planEvacuation := func(elapsed time.Duration, spareBytes map[topology.GroupID]int64) *state.PlacementChange {
+	planEvacuation := func(elapsed time.Duration, spareBytes map[topology.GroupID]int64) *commands.PlacementChange {
 		c.now += elapsed
 		c.health.updateGroups(&c.Summary, c.now)
 		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 1000}, spareBytes, nil, c.now)
@@ -237,6 +238,6 @@ func TestLostGroupMovesToADrainingGroupIfItsZoneHasNoOther(t *testing.T) {
 	c := newPlannedCluster(5, 6)
 	c.setUpCount(0, 0)
 	c.Map.FindGroup(5).State = topology.GroupDraining
-	require.Equal(t, []*state.PlacementChange{{Replaces: 1, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}, c.advanceClock(time.Hour))
+	require.Equal(t, []*commands.PlacementChange{{Replaces: 1, Groups: []topology.GroupID{5, 1, 2, 3, 4}}}, c.advanceClock(time.Hour))
 	require.Empty(t, c.advanceClock(time.Hour))
 }

@@ -5,7 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/readlog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 )
 
 // openReadLog precedes the start of the voter, which replays its log into the result.
@@ -30,7 +30,7 @@ func (s *Service) addReadRecord(ctx context.Context, record catalog.AuditRecord,
 }
 
 // proposeNewReads omits the records that another voter has committed. One batch is in flight at a time, so none is missed.
-func (s *Service) proposeNewReads(ctx context.Context, command *state.Command) (*state.Result, error) {
+func (s *Service) proposeNewReads(ctx context.Context, command *commands.Command) (*commands.Result, error) {
 	if err := s.readCommits.Acquire(ctx, 1); err != nil {
 		return nil, errNotServing
 	}

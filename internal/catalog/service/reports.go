@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/clusterrules"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -44,8 +46,8 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	}
 	if leader.acceptReport(peer.Server, report) {
 		if servers := listReportedStatuses(leader.markNearlyFullServers(report, summary.Map), group); !slices.Equal(servers, group.Servers) {
-			update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
-			if _, err := s.proposeCommand(ctx, &state.Command{UpdateServers: update}); err != nil {
+			update := &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
+			if _, err := s.proposeCommand(ctx, &commands.Command{UpdateServers: update}); err != nil {
 				return nil, errNotServing
 			}
 		}
@@ -84,17 +86,17 @@ func listReportedStatuses(report *catalog.GroupReport, group *topology.GroupStat
 			servers[slot] = topology.ServerStatus{Up: true, Disk: member.DiskID, Full: member.Full}
 		}
 	}
-	return state.MergeServerStatuses(group.Servers, servers)
+	return clusterrules.MergeServerStatuses(group.Servers, servers)
 }
 
 // makeGroupUpdate reads the local state without a barrier, because the update only prompts further calls.
-func (s *Service) makeGroupUpdate(group topology.GroupID, expectedChanges []*state.PlacementChange) (update *catalog.GroupUpdate, err error) {
+func (s *Service) makeGroupUpdate(group topology.GroupID, expectedChanges []*commands.PlacementChange) (update *catalog.GroupUpdate, err error) {
 	clusterMap := s.getMap()
 	if clusterMap == nil {
 		return nil, errNotServing
 	}
 	err = s.host.ReadLocal(func(reader pebble.Reader) (err error) {
-		update, err = state.Read(reader, func(view *state.View) (*catalog.GroupUpdate, error) {
+		update, err = queries.Read(reader, func(view *queries.View) (*catalog.GroupUpdate, error) {
 			update := view.GetGroupUpdate(clusterMap, group)
 			for _, change := range expectedChanges {
 				source := clusterMap.FindPlacement(change.Replaces)
@@ -186,7 +188,7 @@ func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *cata
 	if err != nil {
 		return nil, errNotServing
 	}
-	status, err := readLinearizable(ctx, s, func(view *state.View) (*catalog.Status, error) { return view.GetStatus(), nil })
+	status, err := readLinearizable(ctx, s, func(view *queries.View) (*catalog.Status, error) { return view.GetStatus(), nil })
 	if err != nil {
 		return nil, err
 	}
@@ -196,7 +198,7 @@ func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *cata
 }
 
 func encodeEmptyCommand() []byte {
-	return codec.Marshal(&state.Command{Time: getWallTime(), UpdateServers: new(state.ServerUpdate)})
+	return codec.Marshal(&commands.Command{Time: getWallTime(), UpdateServers: new(commands.ServerUpdate)})
 }
 
 func (c *controller) listGroupStatuses(clusterMap *topology.Map) []catalog.GroupStatus {

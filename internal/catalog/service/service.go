@@ -19,6 +19,8 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/readlog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -64,9 +66,9 @@ type Service struct {
 	clock             positionClock
 	deleteMarks       deleteMarkCache
 	auditHistoryMutex wait.Mutex
-	auditHistory      state.AuditHistory
+	auditHistory      queries.AuditHistory
 	// sparseRanges holds the next range to compact.
-	sparseRanges chan *state.KeyRange
+	sparseRanges chan *queries.KeyRange
 	// controller is set while this server leads an initialized catalog.
 	controller atomic.Pointer[controller]
 
@@ -80,7 +82,7 @@ func New(options Options) (*Service, error) {
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.FS, vfs.Default)
 	s := &Service{
 		options: options, readCommits: semaphore.NewWeighted(1),
-		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *state.KeyRange, 1),
+		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *queries.KeyRange, 1),
 	}
 	s.reads = s.openReadLog()
 	s.machine = &state.Machine{OnRead: s.reads.ObserveCommit, OnConfig: s.applyConfig, OnPosition: s.observePosition}
@@ -162,12 +164,12 @@ func (s *Service) isInitialized(status *consensus.Status) bool {
 	return summary != nil && summary.ClusterID == status.ClusterID
 }
 
-func (s *Service) proposeCommand(ctx context.Context, command *state.Command) (*state.Result, error) {
+func (s *Service) proposeCommand(ctx context.Context, command *commands.Command) (*commands.Result, error) {
 	return s.proposeCommandIf(ctx, command, nil)
 }
 
 // proposeCommandIf passes admit to consensus.Host.ProposeIf.
-func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, admit func(leadershipID uint64) bool) (*state.Result, error) {
+func (s *Service) proposeCommandIf(ctx context.Context, command *commands.Command, admit func(leadershipID uint64) bool) (*commands.Result, error) {
 	if s.needsVoterMargin(command) {
 		if err := s.checkVoterMargin(command); err != nil {
 			return nil, err
@@ -182,7 +184,7 @@ func (s *Service) proposeCommandIf(ctx context.Context, command *state.Command, 
 	if err != nil {
 		return nil, err
 	}
-	return result.(*state.Result), nil
+	return result.(*commands.Result), nil
 }
 
 func (s *Service) watchLeadership() {
@@ -203,7 +205,7 @@ func (s *Service) watchLeadership() {
 }
 
 func getCommandTime(encoded []byte) time.Time {
-	var command state.Command
+	var command commands.Command
 	if codec.Unmarshal(encoded, &command) != nil {
 		return time.Time{}
 	}
@@ -211,7 +213,7 @@ func getCommandTime(encoded []byte) time.Time {
 }
 
 func newRecoveryCommand(caller string, isLossless bool) []byte {
-	return codec.Marshal(&state.Command{Time: getWallTime(), RecordRecovery: &state.Recovery{Caller: caller, IsLossless: isLossless}})
+	return codec.Marshal(&commands.Command{Time: getWallTime(), RecordRecovery: &commands.Recovery{Caller: caller, IsLossless: isLossless}})
 }
 
 func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }

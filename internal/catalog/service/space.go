@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -68,7 +68,7 @@ func (c *controller) updateSpace(clusterMap *topology.Map) {
 	}
 	c.mutex.Unlock()
 	_ = c.service.host.ReadLocal(func(reader pebble.Reader) error {
-		sizes, err := state.Read(reader, func(view *state.View) (*map[topology.PlacementID]int64, error) {
+		sizes, err := queries.Read(reader, func(view *queries.View) (*map[topology.PlacementID]int64, error) {
 			sizes := map[topology.PlacementID]int64{}
 			for _, placement := range clusterMap.Placements {
 				sizes[placement.ID] = view.GetPlacementTotals(placement.ID).EstimateDiskBytes()

@@ -5,7 +5,7 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -14,7 +14,7 @@ func (s *Service) registerVersionQueries() {
 		func(peer *identity.Peer, request *catalog.ListVersionsRequest) error {
 			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
 			if err := s.checkNotBlocked(view, request.Bucket); err != nil {
 				return nil, err
 			}
@@ -26,14 +26,14 @@ func (s *Service) registerVersionQueries() {
 			purge := &request.Purge
 			return cmp.Or(purge.Validate(), purge.Authorize(peer))
 		},
-		func(view *state.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
+		func(view *queries.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
 			return view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
 		})
 	registerQuery(s, catalog.CORSEndpoint,
 		func(peer *identity.Peer, request *catalog.BucketReference) error {
 			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
 		},
-		func(view *state.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.CORSConfiguration, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.CORSConfiguration, error) {
 			return view.GetCORS(request.Name)
 		})
 }
@@ -45,7 +45,7 @@ func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Pee
 	// Each step has its own snapshot, and a repeated request continues where this one has timed out.
 	for ctx.Err() == nil {
 		isComplete := true
-		answer, err := readLinearizable(ctx, s, func(view *state.View) (*bool, error) {
+		answer, err := readLinearizable(ctx, s, func(view *queries.View) (*bool, error) {
 			isDestroyed, err := view.HasDestroyedVersion(query)
 			if err == nil && !isDestroyed && view.NeedsAuditHistory(query) {
 				s.auditHistoryMutex.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -175,7 +176,7 @@ func (c *controller) newRoomCheck() func(topology.ServerID) bool {
 
 // needsVoterMargin reports whether command waits for a change of the voters. A put does. The other mutations of clients do
 // while one group holds a quorum, as it can after a recovery, because its loss or rollback would undo them.
-func (s *Service) needsVoterMargin(command *state.Command) bool {
+func (s *Service) needsVoterMargin(command *commands.Command) bool {
 	request := command.Request
 	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
 		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
@@ -183,7 +184,7 @@ func (s *Service) needsVoterMargin(command *state.Command) bool {
 
 // checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a
 // group plus 2 servers after the acknowledgement. The client sends the write again.
-func (s *Service) checkVoterMargin(command *state.Command) error {
+func (s *Service) checkVoterMargin(command *commands.Command) error {
 	status := s.host.GetStatus()
 	switch leader := s.controller.Load(); {
 	case leader == nil:
@@ -200,7 +201,7 @@ func (s *Service) checkVoterMargin(command *state.Command) error {
 // confirmCommit returns nil once command, which was proposed at proposalTime and is committed, may be acknowledged.
 // checkVoterMargin notices a silent voter only after an election timeout, so a write also waits until the voters that
 // have answered since proposalTime survive the loss of a group plus 2 servers, or the controller permits their absence.
-func (s *Service) confirmCommit(ctx context.Context, command *state.Command, proposalTime time.Time) (err error) {
+func (s *Service) confirmCommit(ctx context.Context, command *commands.Command, proposalTime time.Time) (err error) {
 	if command.Request == nil || command.Request.IsLeaderConfig {
 		return nil
 	}
@@ -234,9 +235,9 @@ func (s *Service) runArbiterChanges(ctx context.Context) {
 		if next == nil {
 			continue
 		}
-		change := &state.ArbiterChange{PreviousIndex: summary.Map.Arbiters.GetIndex(), Next: *next}
+		change := &commands.ArbiterChange{PreviousIndex: summary.Map.Arbiters.GetIndex(), Next: *next}
 		// After an error, the next round plans again.
-		if result, err := s.proposeCommand(ctx, &state.Command{ChangeArbiters: change}); err == nil && result.GetError() == nil {
+		if result, err := s.proposeCommand(ctx, &commands.Command{ChangeArbiters: change}); err == nil && result.GetError() == nil {
 			s.options.Logger.Info("catalog arbiters changed", "groups", next.Groups, "outgoing_groups", next.OutgoingGroups)
 		}
 	}

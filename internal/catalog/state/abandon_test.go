@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -13,7 +14,7 @@ import (
 )
 
 func (h *harness) abandonAsServer(placement topology.PlacementID, descriptors ...segment.Descriptor) {
-	command, err := NewRequestCommand(h.config, new(identity.NewServerPeer(topology.ServerID{}, 0)), &catalog.Mutation{
+	command, err := commands.NewRequestCommand(h.config, new(identity.NewServerPeer(topology.ServerID{}, 0)), &catalog.Mutation{
 		RequestID: catalog.NewRequestID(h.getMap()), Abandon: &catalog.AbandonRequest{Descriptors: descriptors, Placement: placement},
 	})
 	require.NoError(h, err)

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -32,7 +34,7 @@ func TestPageOfLargeAuditRecordsFitsIntoAReply(t *testing.T) {
 	h := newHarness(t)
 	record := codec.Marshal(catalog.AuditRecord{Caller: "operator", Detail: strings.Repeat("g", 40_000)})
 	for index := range uint64(recordCount) {
-		require.NoError(t, h.database.Set(makeKey(tableAudit, 1000+index), record, pebble.NoSync))
+		require.NoError(t, h.database.Set(schema.MakeKey(schema.TableAudit, 1000+index), record, pebble.NoSync))
 	}
 	listedCount := 0
 	for page := (&catalog.AuditPage{IsTruncated: true}); page.IsTruncated; {
@@ -50,15 +52,15 @@ func TestQueryByTimeFindsRecordsBeforeLateOnes(t *testing.T) {
 		records := slices.Repeat([]catalog.AuditRecord{{Time: dayBefore, Caller: "lab", Action: catalog.AuditRead}}, 20)
 		records[0].Time = now
 		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), RecordReads: &records}
-		command, err := NewRequestCommand(h.config, new(identity.NewServerPeer(h.getMap().Voters[0], 0)), mutation)
+		command, err := commands.NewRequestCommand(h.config, new(identity.NewServerPeer(h.getMap().Voters[0], 0)), mutation)
 		require.NoError(t, err)
 		command.Time = now
 		require.NoError(t, h.applyBatch(codec.Marshal(command)).GetError())
 		if formatVersion == 3 {
-			counters := h.getCounters()
+			counters := h.GetCounters()
 			counters.MaxAuditDelay = 0
-			h.setRecord(countersKey, counters)
-			h.convertLegacyState(formatVersion, func(*clusterRecord) {})
+			h.setRecord(schema.CountersKey, counters)
+			h.convertLegacyState(formatVersion, func(*schema.ClusterRecord) {})
 		}
 		require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: now}).Records, 1, "format %d", formatVersion)
 	}

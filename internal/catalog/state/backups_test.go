@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -17,7 +18,7 @@ func TestVersionDatedAfterTheBackupThatHasItCountsAsBackedUp(t *testing.T) {
 	h.applyBatch(codec.Marshal(commit))
 	records := []catalog.AuditRecord{{Action: catalog.AuditBackup}, {Action: catalog.AuditBackupSnapshot}}
 	report := catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), RecordReads: &records}
-	require.NoError(t, h.applyCommand(&Command{Request: &Request{Mutation: report, Server: &h.getMap().Voters[0]}}).GetError())
+	require.NoError(t, h.applyCommand(&commands.Command{Request: &commands.Request{Mutation: report, Server: &h.getMap().Voters[0]}}).GetError())
 	require.False(t, h.requireCode(errcode.OK, makeDelete("key")).KeepsBackedUpVersions)
 }
 
@@ -32,9 +33,9 @@ func TestCompletionWaitsUntilRestoredPartsAreConfirmed(t *testing.T) {
 	}}
 	h.requireCode(errcode.Unavailable, completion)
 	placement, sequence := h.listWritablePlacements()[0], h.getSegment(part.Record).Sequence
-	h.updateLocations(placement, sequence, SegmentLocation{Sequence: sequence})
+	h.updateLocations(placement, sequence, commands.SegmentLocation{Sequence: sequence})
 	h.requireCode(errcode.Unavailable, completion)
-	h.updateLocations(placement, sequence, SegmentLocation{Sequence: sequence, IsConfirmed: true})
+	h.updateLocations(placement, sequence, commands.SegmentLocation{Sequence: sequence, IsConfirmed: true})
 	h.requireCode(errcode.OK, completion)
 }
 

@@ -7,13 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/objectrules"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-func (h *harness) getPosition() catalog.Position { return h.machine.counters.Position }
+func (h *harness) getPosition() catalog.Position { return h.machine.applied.Counters.Position }
 
 // requireCodeSince applies mutation as a request that was signed and sent at position.
-func (h *harness) requireCodeSince(expected errcode.Code, position catalog.Position, mutation catalog.Mutation) *Result {
+func (h *harness) requireCodeSince(expected errcode.Code, position catalog.Position, mutation catalog.Mutation) *commands.Result {
 	h.Helper()
 	mutation.Limits = catalog.ChangeLimits{UnchangedSince: position, UnpurgedSince: position}
 	return h.requireCode(expected, mutation)
@@ -147,8 +150,8 @@ func TestRequestsForADeletedBucketAreLateInItsSuccessor(t *testing.T) {
 }
 
 func TestOnlyOldTombstonesBeyondTheCountExpire(t *testing.T) {
-	defer func(count int64) { retainedTombstoneCount = count }(retainedTombstoneCount)
-	retainedTombstoneCount = 1
+	defer func(count int64) { objectrules.RetainedTombstoneCount = count }(objectrules.RetainedTombstoneCount)
+	objectrules.RetainedTombstoneCount = 1
 	h := newHarness(t)
 	h.commitKey("first", 1)
 	h.commitKey("second", 1)
@@ -156,14 +159,14 @@ func TestOnlyOldTombstonesBeyondTheCountExpire(t *testing.T) {
 	h.requireCode(errcode.OK, makeDelete("first"))
 	firstDeletedAt := h.getPosition()
 	h.requireCode(errcode.OK, makeDelete("second"))
-	h.applyCommand(&Command{Tick: new(time.Second), Position: sentAt.Add(minTombstoneLifetime - time.Second)})
-	require.EqualValues(t, 3, h.machine.counters.TombstoneCount)
-	h.applyCommand(&Command{Tick: new(time.Second), Position: sentAt.Add(minTombstoneLifetime + time.Second)})
+	h.applyCommand(&commands.Command{Tick: new(time.Second), Position: sentAt.Add(objectrules.MinTombstoneLifetime - time.Second)})
+	require.EqualValues(t, 3, h.machine.applied.Counters.TombstoneCount)
+	h.applyCommand(&commands.Command{Tick: new(time.Second), Position: sentAt.Add(objectrules.MinTombstoneLifetime + time.Second)})
 	recordCounts := map[byte]int{}
 	for key := range h.dumpRecords() {
 		recordCounts[key[0]]++
 	}
-	require.Equal(t, []int{1, 1}, []int{recordCounts[tableTombstone], recordCounts[tableTombstoneQueue]})
+	require.Equal(t, []int{1, 1}, []int{recordCounts[schema.TableTombstone], recordCounts[schema.TableTombstoneQueue]})
 
 	h.requireCodeSince(errcode.Late, sentAt, makeCommit("first", h.newSegment(1)))
 	h.requireCodeSince(errcode.Late, firstDeletedAt, makeCommit("second", h.newSegment(1)))

@@ -3,6 +3,9 @@ package state
 import (
 	"slices"
 	"time"
+
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 )
 
 const (
@@ -13,59 +16,54 @@ const (
 	epochsPerWindow = 8
 )
 
-func (t *transaction) advanceClock(elapsed time.Duration) {
-	t.counters.Clock += max(elapsed, 0)
-	t.advanceDelays(max(elapsed, 0))
-	if t.counters.Clock-t.cluster.EpochStartedAt > t.config.Timing.UploadWindow/epochsPerWindow {
+func (t *execution) advanceClock(elapsed time.Duration) {
+	t.Counters.Clock += max(elapsed, 0)
+	t.AdvanceDelays(max(elapsed, 0))
+	if t.Counters.Clock-t.Cluster.EpochStartedAt > t.Config.Timing.UploadWindow/epochsPerWindow {
 		t.startEpoch()
 	}
 	budget := t.runDueTasks(tickBudget)
-	budget = t.advanceMoves(budget)
-	budget = t.expireTombstones(budget)
-	t.result.HasBacklog = budget <= 0
+	budget = t.AdvanceMoves(budget)
+	budget = t.ExpireTombstones(budget)
+	t.Result.HasBacklog = budget <= 0
 }
 
 // startEpoch closes the epochs that ended at least Timing.UploadWindow ago, and drops their results.
-func (t *transaction) startEpoch() {
-	cluster := t.editCluster()
-	cluster.EpochStartedAt = t.counters.Clock
+func (t *execution) startEpoch() {
+	cluster := t.EditCluster()
+	cluster.EpochStartedAt = t.Counters.Clock
 	cluster.Map.UploadEpoch++
 	if cluster.Map.UploadEpoch-cluster.Map.FirstOpenEpoch > epochsPerWindow {
 		t.closeEpochsBelow(cluster.Map.UploadEpoch - epochsPerWindow)
 	}
 }
 
-func (t *transaction) closeEpochsBelow(epoch uint64) {
-	clusterMap := &t.editCluster().Map
-	t.deleteRange(makeKey(tableResult, clusterMap.FirstOpenEpoch), makeKey(tableResult, epoch))
+func (t *execution) closeEpochsBelow(epoch uint64) {
+	clusterMap := &t.EditCluster().Map
+	t.DeleteRange(schema.MakeKey(schema.TableResult, clusterMap.FirstOpenEpoch), schema.MakeKey(schema.TableResult, epoch))
 	clusterMap.FirstOpenEpoch = epoch
 }
 
-// scheduleTask queues a task for a later tick, so its key is above the queue's cursor.
-func (t *transaction) scheduleTask(dueAt time.Duration, scheduled *task) {
-	t.storeRecord(makeKey(tableQueue, uint64(max(dueAt, t.counters.Clock+1)), t.allocateSequence()), scheduled)
-}
-
 // runDueTasks returns what is left of budget.
-func (t *transaction) runDueTasks(budget int) int {
-	if t.counters.QueueCursor == nil {
-		t.counters.QueueCursor = makeKey(tableQueue)
+func (t *execution) runDueTasks(budget int) int {
+	if t.Counters.QueueCursor == nil {
+		t.Counters.QueueCursor = schema.MakeKey(schema.TableQueue)
 	}
-	for key, due := range scanRecords[task](&t.View, t.counters.QueueCursor, makeKey(tableQueue, uint64(t.counters.Clock+1))) {
+	for key, due := range queries.ScanRecords[schema.Task](&t.View, t.Counters.QueueCursor, schema.MakeKey(schema.TableQueue, uint64(t.Counters.Clock+1))) {
 		if budget <= 0 {
 			break
 		}
-		t.counters.QueueCursor = slices.Clone(key)
+		t.Counters.QueueCursor = slices.Clone(key)
 		if t.isExpirySuspended(due) {
-			t.scheduleTask(t.counters.Clock+t.config.Timing.Retention, due)
+			t.ScheduleTask(t.Counters.Clock+t.Config.Timing.Retention, due)
 		} else if due.Upload != nil {
-			t.expireUpload(due.Upload, due.PartList)
+			t.ExpireUpload(due.Upload, due.PartList)
 		} else if due.Expiry != nil {
-			budget = t.expireVersions(due.Expiry, budget)
-		} else if budget = t.endRetention(due, budget); budget <= 0 {
+			budget = t.ExpireVersions(due.Expiry, budget)
+		} else if budget = t.EndRetention(due, budget); budget <= 0 {
 			break
 		}
-		t.deleteRecord(key)
+		t.DeleteRecord(key)
 		budget--
 	}
 	return budget

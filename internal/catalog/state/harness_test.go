@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/storage"
@@ -43,12 +46,12 @@ func newReplica(t testing.TB) *replica {
 }
 
 // applyBatch applies commands in one batch and returns the last result.
-func (r *replica) applyBatch(commands ...[]byte) (result *Result) {
+func (r *replica) applyBatch(log ...[]byte) (result *commands.Result) {
 	batch := r.database.NewIndexedBatch()
-	for _, command := range commands {
+	for _, command := range log {
 		value, err := r.machine.Apply(batch, 0, command)
 		require.NoError(r, err)
-		result = value.(*Result)
+		result = value.(*commands.Result)
 	}
 	require.NoError(r, batch.Commit(pebble.NoSync))
 	require.NoError(r, batch.Close())
@@ -70,7 +73,7 @@ func (r *replica) dumpRecords() map[string]string {
 // harness is an initialized catalog of 10 groups with registered disks and the bucket testBucket.
 type harness struct {
 	*replica
-	*View
+	*queries.View
 	config     *topology.Config
 	identities *identitytest.Cluster
 	log        [][]byte
@@ -82,9 +85,9 @@ func newHarness(t testing.TB) *harness {
 	config.Timing.Retention, config.Timing.UploadWindow, config.Timing.UploadExpiry = testRetention, testUploadWindow, testUploadExpiry
 	h := &harness{replica: newReplica(t), config: config, identities: identitytest.NewCluster(t, config)}
 	signed := h.identities.GetSignedConfig()
-	h.View = &View{reader: h.database}
-	t.Cleanup(func() { require.NoError(t, h.err) })
-	h.applyCommand(&Command{InitializeFormat5: &Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: FormatVersion}})
+	h.View = &queries.View{Reader: h.database}
+	t.Cleanup(func() { require.NoError(t, h.Err) })
+	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: schema.FormatVersion}})
 	for _, server := range config.ListServers() {
 		h.replaceDisk(server)
 	}
@@ -92,7 +95,7 @@ func newHarness(t testing.TB) *harness {
 	return h
 }
 
-func (h *harness) applyCommand(command *Command) *Result {
+func (h *harness) applyCommand(command *commands.Command) *commands.Result {
 	command.Time = catalog.Timestamp(len(h.log))
 	h.log = append(h.log, codec.Marshal(command))
 	return h.applyBatch(h.log[len(h.log)-1])
@@ -110,11 +113,11 @@ func (h *harness) replaceDisk(server topology.ServerID) {
 	h.lastNonce++
 	servers := slices.Clone(h.getMap().FindGroup(server.Group).Servers)
 	servers[server.Slot] = topology.ServerStatus{Up: true, Disk: topology.DiskID(h.lastNonce)}
-	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
+	h.applyCommand(&commands.Command{UpdateServers: &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
 }
 
 // newCommand returns the command of a mutation by its segment's writer, a server of its target, or an administrator.
-func (h *harness) newCommand(mutation catalog.Mutation) *Command {
+func (h *harness) newCommand(mutation catalog.Mutation) *commands.Command {
 	peer := identity.NewClientPeer("admin", identity.Grants{identity.AllBuckets: identity.Admin})
 	if written := mutation.GetWrittenSegment(); written != nil {
 		peer.Name = written.Record.Descriptor.Writer
@@ -122,12 +125,12 @@ func (h *harness) newCommand(mutation catalog.Mutation) *Command {
 		peer = identity.NewServerPeer(topology.ServerID{Group: h.getMap().FindPlacement(mutation.Move.To).Groups[0]}, 0)
 	}
 	mutation.RequestID = catalog.RequestID{UploadEpoch: h.getMap().UploadEpoch, Nonce: h.newNonce()}
-	command, err := NewRequestCommand(h.config, &peer, &mutation)
+	command, err := commands.NewRequestCommand(h.config, &peer, &mutation)
 	require.NoError(h, err)
 	return command
 }
 
-func (h *harness) requireCode(expected errcode.Code, mutation catalog.Mutation) *Result {
+func (h *harness) requireCode(expected errcode.Code, mutation catalog.Mutation) *commands.Result {
 	h.Helper()
 	result := h.applyCommand(h.newCommand(mutation))
 	require.Equal(h, expected, result.Code, result.Message)
@@ -136,7 +139,7 @@ func (h *harness) requireCode(expected errcode.Code, mutation catalog.Mutation) 
 
 // advanceClock ticks until no task is due.
 func (h *harness) advanceClock(elapsed time.Duration) {
-	for h.applyCommand(&Command{Tick: &elapsed}).HasBacklog {
+	for h.applyCommand(&commands.Command{Tick: &elapsed}).HasBacklog {
 		elapsed = 0
 	}
 }
@@ -192,7 +195,7 @@ func (h *harness) createUpload(key string) catalog.UploadReference {
 	metadata := h.newSegment(0)
 	metadata.Record.Upload = h.newNonce()
 	h.requireCode(errcode.OK, catalog.Mutation{CreateUpload: &catalog.CreateUploadRequest{Key: key, Metadata: metadata}})
-	return *makeUploadReference(key, &metadata.Record)
+	return *queries.MakeUploadReference(key, &metadata.Record)
 }
 
 func makeRegisterPart(upload catalog.UploadReference, number int, part *catalog.WrittenSegment) catalog.Mutation {
@@ -213,7 +216,7 @@ func (h *harness) classifyShare(group topology.GroupID, record catalog.SegmentRe
 func (h *harness) replacePlacement(id topology.PlacementID) *topology.Placement {
 	groups := slices.Clone(h.getMap().FindPlacement(id).Groups)
 	groups[0] = (groups[0] + 5) % 10
-	require.NoError(h, h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: id, Groups: groups}}).GetError())
+	require.NoError(h, h.applyCommand(&commands.Command{ChangePlacement: &commands.PlacementChange{Replaces: id, Groups: groups}}).GetError())
 	return h.getMap().FindPlacement(h.getMap().LastPlacementID)
 }
 

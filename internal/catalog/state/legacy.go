@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -24,37 +27,37 @@ type Conversion struct {
 
 // ReadFormatVersion returns the format of the state in reader, or 0 if the catalog is not initialized.
 func ReadFormatVersion(reader pebble.Reader) (int, error) {
-	view, cluster := &View{reader: reader}, new(clusterRecord)
-	view.loadRecord(clusterKey, cluster)
-	return cluster.FormatVersion, view.err
+	view, cluster := &queries.View{Reader: reader}, new(schema.ClusterRecord)
+	view.LoadRecord(schema.ClusterKey, cluster)
+	return cluster.FormatVersion, view.Err
 }
 
 // ConvertLegacyState brings the state that the indexed batch reads to at least format 4. Equal arguments give equal records.
 func ConvertLegacyState(batch *pebble.Batch, conversion Conversion) error {
 	m := new(Machine)
-	if err := m.loadState(batch); err != nil || m.cluster == nil {
+	if err := m.loadState(batch); err != nil || m.applied.Cluster == nil {
 		return cmp.Or[error](err, errcode.New(errcode.Invalid, "the catalog is not initialized"))
 	}
-	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch}
-	if t.cluster.FormatVersion < topology.PreviousCatalogFormat {
+	t := m.newExecution(batch, 0)
+	if t.Cluster.FormatVersion < topology.PreviousCatalogFormat {
 		t.convertLegacyRecords()
 	}
-	if t.cluster.ClusterID == conversion.FormerClusterID {
-		t.editCluster().ClusterID = conversion.ClusterID
+	if t.Cluster.ClusterID == conversion.FormerClusterID {
+		t.EditCluster().ClusterID = conversion.ClusterID
 	}
 	if conversion.SignedConfig != nil {
-		t.request = &Request{Caller: catalogCaller, IsLeaderConfig: true}
-		if err := t.applyConfig(conversion.SignedConfig); err != nil {
+		t.Request = &commands.Request{Caller: queries.CatalogCaller, IsLeaderConfig: true}
+		if err := t.ApplyConfig(conversion.SignedConfig); err != nil {
 			return err
 		}
 		t.skipAddedDeadLogs()
 	}
 	t.storeChanges()
-	return t.err
+	return t.Err
 }
 
-func (t *transaction) convertLegacyRecords() {
-	cluster := t.editCluster()
+func (t *execution) convertLegacyRecords() {
+	cluster := t.EditCluster()
 	cluster.FormatVersion = topology.PreviousCatalogFormat
 	// The origin must follow every date of a version. The wall clock of the last command may lie before those of earlier leaders.
 	cluster.Map.Origin = topology.NewCatalogOrigin(t.findLatestAuditTime().ToTime().Add(1), true)
@@ -62,32 +65,32 @@ func (t *transaction) convertLegacyRecords() {
 		cluster.ProtectedSequence = 0
 		t.markAllUnexamined()
 	}
-	prefix := makeNameKey(tableUsage, legacyBlockPrefix)
-	for key, usage := range scanRecords[catalog.Usage](&t.View, prefix, makePrefixEnd(prefix)) {
+	prefix := schema.MakeNameKey(schema.TableUsage, legacyBlockPrefix)
+	for key, usage := range queries.ScanRecords[catalog.Usage](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
 		// A release of the lost shares has left these records behind.
-		if t.deleteRecord(slices.Clone(key)); usage.QuotaBytes != 0 && len(cluster.ProtectedEpochs) > 0 {
-			t.storeRecord(makeNameKey(tableBlockedBucket, string(key[len(prefix):])), true)
+		if t.DeleteRecord(slices.Clone(key)); usage.QuotaBytes != 0 && len(cluster.ProtectedEpochs) > 0 {
+			t.StoreRecord(schema.MakeNameKey(schema.TableBlockedBucket, string(key[len(prefix):])), true)
 		}
 	}
 	t.assignRestoreEpoch()
 }
 
-// findLatestAuditTime returns the latest time of the last command and of the last maxAuditProbeLength audit records.
-func (t *transaction) findLatestAuditTime() catalog.Timestamp {
-	latest, first := t.counters.Time, t.counters.AuditSequence-min(t.counters.AuditSequence, maxAuditProbeLength)
-	for _, record := range scanRecords[catalog.AuditRecord](&t.View, makeKey(tableAudit, first), makePrefixEnd(makeKey(tableAudit))) {
+// findLatestAuditTime returns the latest time of the last command and of the last MaxAuditProbeLength audit records.
+func (t *execution) findLatestAuditTime() catalog.Timestamp {
+	latest, first := t.Counters.Time, t.Counters.AuditSequence-min(t.Counters.AuditSequence, queries.MaxAuditProbeLength)
+	for _, record := range queries.ScanRecords[catalog.AuditRecord](&t.View, schema.MakeKey(schema.TableAudit, first), schema.MakePrefixEnd(schema.MakeKey(schema.TableAudit))) {
 		latest = max(latest, record.Time)
 	}
 	return latest
 }
 
 // assignRestoreEpoch derives Map.RestoreEpoch for a state that was restored before format 4.
-func (t *transaction) assignRestoreEpoch() {
-	if !t.cluster.WasRestored && len(t.cluster.ProtectedEpochs) == 0 || t.cluster.Map.RestoreEpoch != 0 {
+func (t *execution) assignRestoreEpoch() {
+	if !t.Cluster.WasRestored && len(t.Cluster.ProtectedEpochs) == 0 || t.Cluster.Map.RestoreEpoch != 0 {
 		return
 	}
-	for _, epochs := range slices.Concat(t.cluster.ReleasedEpochs, t.cluster.ProtectedEpochs) {
-		cluster := t.editCluster()
+	for _, epochs := range slices.Concat(t.Cluster.ReleasedEpochs, t.Cluster.ProtectedEpochs) {
+		cluster := t.EditCluster()
 		cluster.Map.RestoreEpoch, cluster.Map.HasProtectedShares = epochs.End, len(cluster.ProtectedEpochs) > 0
 	}
 	t.skipAddedDeadLogs()

@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -16,34 +19,34 @@ func (h *harness) setRecord(key []byte, record any) {
 }
 
 // convertLegacyState stores the cluster record in formatVersion, as edit has changed it, and converts that state.
-func (h *harness) convertLegacyState(formatVersion int, edit func(*clusterRecord)) {
-	cluster := h.getCluster()
+func (h *harness) convertLegacyState(formatVersion int, edit func(*schema.ClusterRecord)) {
+	cluster := h.GetCluster()
 	cluster.FormatVersion, cluster.Map.CatalogFormat, cluster.Map.Origin = formatVersion, 0, 0
 	edit(cluster)
-	h.setRecord(clusterKey, cluster)
+	h.setRecord(schema.ClusterKey, cluster)
 	require.ErrorContains(h, h.machine.Load(h.database), "coset migrate")
 	batch := h.database.NewIndexedBatch()
 	require.NoError(h, ConvertLegacyState(batch, Conversion{}))
 	require.NoError(h, batch.Commit(pebble.NoSync))
 	require.NoError(h, h.machine.Load(h.database))
-	require.True(h, h.getMap().Origin.LackedFormat4At(h.getCounters().Time.ToTime()))
+	require.True(h, h.getMap().Origin.LackedFormat4At(h.GetCounters().Time.ToTime()))
 }
 
 func TestConversionLocatesSegmentsOfFormat1Restore(t *testing.T) {
 	h := newHarness(t)
 	record := h.commitKey("key", 1)
-	h.convertLegacyState(1, func(cluster *clusterRecord) { cluster.ProtectedSequence = h.getCounters().Sequence })
+	h.convertLegacyState(1, func(cluster *schema.ClusterRecord) { cluster.ProtectedSequence = h.GetCounters().Sequence })
 	require.True(t, h.GetPlacementTotals(record.Placement).HasUnexaminedSegments())
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, record).State)
 }
 
 func TestConversionKeepsTheBlockedBuckets(t *testing.T) {
-	for name, protectedEpochs := range map[string][]epochRange{"protected": {{First: 1, End: 7}}, "released": nil} {
+	for name, protectedEpochs := range map[string][]schema.EpochRange{"protected": {{First: 1, End: 7}}, "released": nil} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)
-			h.setRecord(makeNameKey(tableUsage, legacyBlockPrefix+testBucket), &catalog.Usage{QuotaBytes: 1})
-			h.setRecord(makeNameKey(tableUsage, legacyBlockPrefix+AllBuckets), &catalog.Usage{})
-			h.convertLegacyState(3, func(cluster *clusterRecord) { cluster.ProtectedEpochs = protectedEpochs })
+			h.setRecord(schema.MakeNameKey(schema.TableUsage, legacyBlockPrefix+testBucket), &catalog.Usage{QuotaBytes: 1})
+			h.setRecord(schema.MakeNameKey(schema.TableUsage, legacyBlockPrefix+schema.AllBuckets), &catalog.Usage{})
+			h.convertLegacyState(3, func(cluster *schema.ClusterRecord) { cluster.ProtectedEpochs = protectedEpochs })
 			require.Empty(t, h.ListUsage("").Items)
 			require.NoError(t, h.CheckNotBlocked("other"))
 			if protectedEpochs == nil {
@@ -58,7 +61,7 @@ func TestConversionKeepsTheBlockedBuckets(t *testing.T) {
 
 func TestRestoreOfConvertedBackupBlocksBuckets(t *testing.T) {
 	h := newHarness(t)
-	h.convertLegacyState(3, func(*clusterRecord) {})
+	h.convertLegacyState(3, func(*schema.ClusterRecord) {})
 	require.NoError(t, h.CheckNotBlocked(testBucket))
 	require.Zero(t, h.getMap().RestoreEpoch+h.getMap().CertificateEpoch)
 	h.restoreStateAt(1)
@@ -68,7 +71,7 @@ func TestRestoreOfConvertedBackupBlocksBuckets(t *testing.T) {
 
 func TestLegacyLogEntryStopsTheMember(t *testing.T) {
 	r := newReplica(t)
-	_, err := r.machine.Apply(r.database.NewIndexedBatch(), 2, codec.Marshal(&Command{InitializeLegacy: &Initialization{FormatVersion: 3}}))
+	_, err := r.machine.Apply(r.database.NewIndexedBatch(), 2, codec.Marshal(&commands.Command{InitializeLegacy: &commands.Initialization{FormatVersion: 3}}))
 	require.ErrorContains(t, err, "coset migrate")
 }
 
@@ -76,10 +79,10 @@ func TestLegacyLogEntryStopsTheMember(t *testing.T) {
 func TestEarlierLeaderDoesNotEnableFormat5(t *testing.T) {
 	h := newHarness(t)
 	h.replica = newReplica(t)
-	h.View = &View{reader: h.database}
-	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: 4}))
-	h.applyCommand(&Command{InitializeFormat4: &Initialization{ClusterID: 1, FormatVersion: 5}})
+	h.View = &queries.View{Reader: h.database}
+	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: 4}))
+	h.applyCommand(&commands.Command{InitializeFormat4: &commands.Initialization{ClusterID: 1, FormatVersion: 5}})
 	require.False(t, h.getMap().HasFormat5())
-	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: 5}))
+	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: 5}))
 	require.True(t, h.getMap().HasFormat5())
 }

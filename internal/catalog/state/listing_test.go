@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -19,13 +21,13 @@ import (
 // insertKeys stores keyCount objects under 10 common prefixes, without their segments.
 func (h *harness) insertKeys(keyCount int) []string {
 	keys, batch := make([]string, keyCount), h.database.NewBatch()
-	value := codec.Marshal(newObjectRecord(new(h.newSegment(1).Record)))
+	value := codec.Marshal(schema.NewObjectRecord(new(h.newSegment(1).Record)))
 	for index := range keys {
 		keys[index] = fmt.Sprintf("run-%d/sample-%08d.bam", index*10/keyCount, index)
-		require.NoError(h, batch.Set(makeObjectKey(testBucket, keys[index]), value, nil))
+		require.NoError(h, batch.Set(schema.MakeObjectKey(testBucket, keys[index]), value, nil))
 	}
 	require.NoError(h, batch.Commit(pebble.NoSync))
-	h.compactRange(&KeyRange{Start: makeKey(tableObject), End: makeKey(tableObject + 1)})
+	h.compactRange(&queries.KeyRange{Start: schema.MakeKey(schema.TableObject), End: schema.MakeKey(schema.TableObject + 1)})
 	return keys
 }
 
@@ -40,26 +42,26 @@ func shuffleKeys(keys []string) {
 }
 
 // listPage returns the range that the service would compact after the first page, or nil.
-func (h *harness) listPage(delimiter string) *KeyRange {
-	view := &View{reader: h.database}
+func (h *harness) listPage(delimiter string) *queries.KeyRange {
+	view := &queries.View{Reader: h.database}
 	_, err := view.ListObjects(&catalog.ListRequest{Bucket: testBucket, Delimiter: delimiter})
-	require.NoError(h, cmp.Or(err, view.err))
+	require.NoError(h, cmp.Or(err, view.Err))
 	return view.SparseRange
 }
 
-func (h *harness) compactRange(sparse *KeyRange) {
+func (h *harness) compactRange(sparse *queries.KeyRange) {
 	require.NoError(h, h.database.Compact(h.Context(), sparse.Start, sparse.End, false))
 }
 
 func TestPageScansABoundedNumberOfRecords(t *testing.T) {
 	h := newHarness(t)
-	keys := h.insertKeys(2 * maxScannedRecordCount)
+	keys := h.insertKeys(2 * queries.MaxScannedRecordCount)
 	require.Nil(t, h.listPage(""))
 	require.Nil(t, h.listPage("/"))
 
 	batch := h.database.NewBatch()
 	for _, key := range keys[:len(keys)-2*catalog.MaxListLimit] {
-		require.NoError(t, batch.Delete(makeObjectKey(testBucket, key), nil))
+		require.NoError(t, batch.Delete(schema.MakeObjectKey(testBucket, key), nil))
 	}
 	require.NoError(t, batch.Commit(pebble.NoSync))
 	sparse := h.listPage("")

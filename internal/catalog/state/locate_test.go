@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -15,16 +17,16 @@ import (
 
 // restoreState acts as the first leader of a catalog that starts from the present state.
 func (h *harness) restoreState() {
-	h.applyCommand(&Command{InitializeFormat5: &Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: FormatVersion}})
+	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion}})
 }
 
-func (h *harness) getSegment(record catalog.SegmentRecord) *segmentRecord {
-	return h.requireSegment(record.Descriptor.ComputeID())
+func (h *harness) getSegment(record catalog.SegmentRecord) *schema.SegmentRecord {
+	return h.RequireSegment(record.Descriptor.ComputeID())
 }
 
-func (h *harness) updateLocations(placement topology.Placement, examinedSequence uint64, locations ...SegmentLocation) {
-	update := &LocationUpdate{Placement: placement, ExaminedSequence: examinedSequence, Locations: locations}
-	require.NoError(h, h.applyCommand(&Command{UpdateLocations: update}).GetError())
+func (h *harness) updateLocations(placement topology.Placement, examinedSequence uint64, locations ...commands.SegmentLocation) {
+	update := &commands.LocationUpdate{Placement: placement, ExaminedSequence: examinedSequence, Locations: locations}
+	require.NoError(h, h.applyCommand(&commands.Command{UpdateLocations: update}).GetError())
 }
 
 // swapZones returns the groups of placement with the other group in each of zones.
@@ -41,15 +43,15 @@ func TestOnlyConfirmedSegmentsAreDeclaredMovedAway(t *testing.T) {
 	placement := h.listWritablePlacements()[0]
 	stayed, moved, movedWeakly, missing := h.commitKey("a", 1), h.commitKey("b", 1), h.commitKey("c", 1), h.commitKey("d", 1)
 	unexamined := h.commitKey("e", 1)
-	lastCommandTime := h.getCounters().Time
+	lastCommandTime := h.GetCounters().Time
 	h.restoreState()
-	require.Equal(t, lastCommandTime, h.getCluster().RestoredTo)
+	require.Equal(t, lastCommandTime, h.GetCluster().RestoredTo)
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
 	groups, outside := swapZones(placement, 0, 1), swapZones(placement, 2)[2]
 	h.updateLocations(placement, h.getSegment(missing).Sequence,
-		SegmentLocation{Sequence: h.getSegment(moved).Sequence, Groups: groups, IsConfirmed: true},
-		SegmentLocation{Sequence: h.getSegment(movedWeakly).Sequence, Groups: groups},
-		SegmentLocation{Sequence: h.getSegment(missing).Sequence})
+		commands.SegmentLocation{Sequence: h.getSegment(moved).Sequence, Groups: groups, IsConfirmed: true},
+		commands.SegmentLocation{Sequence: h.getSegment(movedWeakly).Sequence, Groups: groups},
+		commands.SegmentLocation{Sequence: h.getSegment(missing).Sequence})
 	requireShareStates := func(group topology.GroupID, expected catalog.ShareState, records ...catalog.SegmentRecord) {
 		t.Helper()
 		for position, record := range records {
@@ -62,7 +64,7 @@ func TestOnlyConfirmedSegmentsAreDeclaredMovedAway(t *testing.T) {
 
 	// A move that is retargeted to its own groups commits without a probe.
 	successor := h.replacePlacement(placement.ID)
-	require.NoError(t, h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: successor.ID, Groups: placement.Groups}}).GetError())
+	require.NoError(t, h.applyCommand(&commands.Command{ChangePlacement: &commands.PlacementChange{Replaces: successor.ID, Groups: placement.Groups}}).GetError())
 	h.advanceClock(0)
 	require.Nil(t, h.getMap().FindPlacement(placement.ID))
 	requireShareStates(outside, catalog.ShareMovedAway, stayed)
@@ -84,7 +86,7 @@ func TestEmptiedPlacementIsReplacedByTheLocatedOne(t *testing.T) {
 	placement, placementCount := h.listWritablePlacements()[0], len(h.getMap().Placements)
 	record := h.commitKey("key", 1)
 	h.restoreState()
-	h.updateLocations(placement, 0, SegmentLocation{Sequence: h.getSegment(record).Sequence, Groups: swapZones(placement, 3), IsConfirmed: true})
+	h.updateLocations(placement, 0, commands.SegmentLocation{Sequence: h.getSegment(record).Sequence, Groups: swapZones(placement, 3), IsConfirmed: true})
 	require.Len(t, h.getMap().Placements, placementCount)
 	require.Equal(t, swapZones(placement, 3), h.getMap().FindPlacement(h.getSegment(record).Record.Placement).Groups)
 }

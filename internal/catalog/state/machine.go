@@ -1,15 +1,18 @@
-// Package state is the catalog's replicated state machine: its commands, its records in Pebble and
-// the queries on them. It does no I/O of its own and never reads a clock.
+// Package state is the catalog's replicated state machine. It dispatches each command to the rules in its subpackages, and
+// holds the rules that span objects and cluster: initialization, ticks and restores. It does no I/O of its own and never reads a clock.
 package state
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/catalog/state/transaction"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -25,13 +28,7 @@ type Machine struct {
 	// OnPosition, if set, receives the published position, and whether a command since the last call had a Position. It must not block.
 	OnPosition func(applied catalog.Position, hasClockReading bool)
 
-	// cluster is nil before the first Initialization. A command that changes it replaces it.
-	cluster         *clusterRecord
-	config          *topology.Config
-	signedConfig    []byte
-	counters        counters
-	cachedCounters  counterCache
-	hasClockReading bool
+	applied transaction.AppliedState
 
 	published atomic.Pointer[Summary]
 	// nextPublication is closed by the next Publish. It is nil while nobody waits for that.
@@ -49,15 +46,6 @@ type Summary struct {
 	ProtectedEpochEnd uint64
 }
 
-// Result is the result of a command.
-type Result struct {
-	catalog.MutationResult
-	// HasBacklog means that a tick left due work for the next one.
-	HasBacklog bool
-	// KeepsBackedUpVersions means that the request was executed now, and has removed no current version that a backup may have.
-	KeepsBackedUpVersions bool
-}
-
 // GetSummary returns the summary of the applied state, or nil if the catalog is not initialized.
 func (m *Machine) GetSummary() *Summary { return m.published.Load() }
 
@@ -73,10 +61,10 @@ func (m *Machine) WatchState() <-chan struct{} {
 
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
-	if err := m.loadState(reader); err != nil || m.cluster == nil {
+	if err := m.loadState(reader); err != nil || m.applied.Cluster == nil {
 		return err
 	}
-	if m.cluster.FormatVersion < topology.PreviousCatalogFormat {
+	if m.applied.Cluster.FormatVersion < topology.PreviousCatalogFormat {
 		return topology.NewLegacyFormatError("the catalog")
 	}
 	m.Publish()
@@ -84,27 +72,27 @@ func (m *Machine) Load(reader pebble.Reader) error {
 }
 
 func (m *Machine) loadState(reader pebble.Reader) error {
-	m.cluster, m.config, m.signedConfig, m.counters = nil, nil, nil, counters{}
-	m.cachedCounters = counterCache{}
+	m.applied.Cluster, m.applied.Config, m.applied.SignedConfig, m.applied.Counters = nil, nil, nil, schema.Counters{}
+	m.applied.CachedCounters = queries.CounterCache{}
 	m.published.Store(nil)
-	view := &View{reader: reader}
-	cluster := new(clusterRecord)
-	if !view.loadRecord(clusterKey, cluster) {
-		return view.err
+	view := &queries.View{Reader: reader}
+	cluster := new(schema.ClusterRecord)
+	if !view.LoadRecord(schema.ClusterKey, cluster) {
+		return view.Err
 	}
-	if cluster.FormatVersion > FormatVersion {
-		return errcode.New(errcode.Config, "the catalog has format version %d, and this release reads up to version %d", cluster.FormatVersion, FormatVersion)
+	if cluster.FormatVersion > schema.FormatVersion {
+		return errcode.New(errcode.Config, "the catalog has format version %d, and this release reads up to version %d", cluster.FormatVersion, schema.FormatVersion)
 	}
-	view.requireRecord(countersKey, &m.counters)
-	view.requireRecord(configKey, &m.signedConfig)
-	if view.err != nil {
-		return view.err
+	view.RequireRecord(schema.CountersKey, &m.applied.Counters)
+	view.RequireRecord(schema.ConfigKey, &m.applied.SignedConfig)
+	if view.Err != nil {
+		return view.Err
 	}
-	config, err := identity.ParseSignedConfig(m.signedConfig)
+	config, err := identity.ParseSignedConfig(m.applied.SignedConfig)
 	if err != nil {
 		return fmt.Errorf("load the catalog's configuration: %w", err)
 	}
-	m.cluster, m.config, m.hasClockReading = cluster, config, true
+	m.applied.Cluster, m.applied.Config, m.applied.HasClockReading = cluster, config, true
 	return nil
 }
 
@@ -115,242 +103,57 @@ func (m *Machine) Publish() {
 		close(*signal)
 	}
 	previous := m.published.Load()
-	if m.cluster == nil || previous != nil && previous.Map == &m.cluster.Map {
+	if m.applied.Cluster == nil || previous != nil && previous.Map == &m.applied.Cluster.Map {
 		return
 	}
-	if m.OnConfig != nil && (previous == nil || previous.Config != m.config) {
-		m.OnConfig(m.signedConfig)
+	if m.OnConfig != nil && (previous == nil || previous.Config != m.applied.Config) {
+		m.OnConfig(m.applied.SignedConfig)
 	}
 	m.published.Store(&Summary{
-		ClusterID: m.cluster.ClusterID, Map: &m.cluster.Map, Config: m.config, WasRestored: m.cluster.WasRestored,
-		ProtectedEpochEnd: m.cluster.getProtectedEpochEnd(),
+		ClusterID: m.applied.Cluster.ClusterID, Map: &m.applied.Cluster.Map, Config: m.applied.Config, WasRestored: m.applied.Cluster.WasRestored,
+		ProtectedEpochEnd: m.applied.Cluster.GetProtectedEpochEnd(),
 	})
 }
 
-// Apply implements consensus.StateMachine. Its result is a *Result.
+// Apply implements consensus.StateMachine. Its result is a *commands.Result.
 func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any, error) {
-	var command Command
+	var command commands.Command
 	if err := codec.Unmarshal(encoded, &command); err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
-	t := &transaction{View: View{reader: batch, cache: &m.cachedCounters}, Machine: m, batch: batch, logIndex: index}
-	m.counters.Time = command.Time
+	t := m.newExecution(batch, index)
+	m.applied.Counters.Time = command.Time
 	t.advancePosition(command.Position)
 	if err := t.executeCommand(&command); err != nil {
-		t.setRefusal(err)
+		t.SetRefusal(err)
 	}
 	t.storeChanges()
-	if t.err != nil {
-		return nil, fmt.Errorf("catalog command %d: %w", index, t.err)
+	if t.Err != nil {
+		return nil, fmt.Errorf("catalog command %d: %w", index, t.Err)
 	}
-	return &t.result, nil
+	return &t.Result, nil
 }
 
-// transaction is the execution of one command. A method that returns an error has written nothing:
-// the error is the command's refusal. Storage errors go to View.err and stop the member.
-type transaction struct {
-	View
-	*Machine
-	batch           *pebble.Batch
-	logIndex        uint64
-	request         *Request // nil for the leader's own commands
-	result          Result
-	isClusterEdited bool
-	histories       map[topology.PlacementID]*placementHistory
+func (m *Machine) newExecution(batch *pebble.Batch, logIndex uint64) *execution {
+	t := new(execution)
+	t.View, t.AppliedState = queries.View{Reader: batch, Cache: &m.applied.CachedCounters}, &m.applied
+	t.Batch, t.LogIndex, t.OnRead = batch, logIndex, m.OnRead
+	return t
 }
 
-// storeChanges writes the records that the transaction keeps in memory.
-func (t *transaction) storeChanges() {
-	t.storePlacementHistories()
-	t.cachedCounters.flush(t.writeValue)
-	if t.isClusterEdited {
-		t.storeRecord(clusterKey, t.cluster)
+// GetConflictKeys implements consensus.StateMachine.
+func (m *Machine) GetConflictKeys(command []byte) []string {
+	var header struct {
+		ConflictKeys []string `cbor:"1,keyasint"`
 	}
-	if t.cluster != nil {
-		t.storeRecord(countersKey, &t.counters)
-	}
+	// A malformed command changes no answer, because Apply fails on it.
+	_ = codec.Unmarshal(command, &header)
+	return header.ConflictKeys
 }
 
-var errUnknownOperation = errors.New("this release does not know the operation; upgrade the server")
-
-func (t *transaction) executeCommand(command *Command) error {
-	switch {
-	case command.InitializeFormat4 != nil:
-		return t.initializeCluster(command.InitializeFormat4, false)
-	case command.InitializeFormat5 != nil:
-		return t.initializeCluster(command.InitializeFormat5, true)
-	case command.InitializeLegacy != nil:
-		t.err = topology.NewLegacyFormatError("the catalog's log")
-	case t.cluster == nil:
-		return t.deferRequest(errcode.Unavailable, "the catalog is not initialized")
-	case command.Request != nil:
-		t.request = command.Request
-		t.executeOnce()
-	case command.Tick != nil:
-		t.storeGroupTimers(command.GroupTimers)
-		t.advanceClock(*command.Tick)
-	case command.UpdateServers != nil:
-		t.updateServers(command.UpdateServers)
-	case command.ChangePlacement != nil:
-		return t.changePlacement(command.ChangePlacement)
-	case command.ChangeArbiters != nil:
-		return t.changeArbiters(command.ChangeArbiters)
-	case command.UpdateLocations != nil:
-		return t.updateLocations(command.UpdateLocations)
-	case command.RecordLostCommits != nil:
-		t.recordLostCommits(command.RecordLostCommits)
-	case command.RecordRecovery != nil:
-		t.recordRecovery(command.RecordRecovery)
-	default:
-		t.err = errUnknownOperation
+func (m *Machine) publishPosition() {
+	if m.OnPosition != nil {
+		m.OnPosition(m.applied.Counters.Position, m.applied.HasClockReading)
 	}
-	return nil
-}
-
-// executeOnce executes the request unless its result is already stored. Refusals are stored too, so a
-// delayed duplicate cannot succeed after the caller has been told otherwise.
-func (t *transaction) executeOnce() {
-	mutation := &t.request.Mutation
-	epoch, key := mutation.RequestID.UploadEpoch, makeResultKey(t.request.Caller, mutation.RequestID)
-	written := mutation.GetWrittenSegment()
-	if written != nil {
-		epoch = written.Record.Descriptor.UploadEpoch
-		key = makeTombstoneKey(written.Record.Descriptor.ComputeID(), epoch)
-	}
-	if clusterMap := &t.cluster.Map; epoch < clusterMap.FirstOpenEpoch || epoch > clusterMap.UploadEpoch {
-		t.setRefusal(t.deferRequest(errcode.Stale, "upload epoch %d is not open; the open epochs are %d to %d",
-			epoch, clusterMap.FirstOpenEpoch, clusterMap.UploadEpoch))
-		return
-	}
-	if t.loadRecord(key, &t.result.MutationResult) {
-		return
-	}
-	t.result.KeepsBackedUpVersions = true
-	if err := t.executeMutation(mutation); err != nil {
-		t.setRefusal(err)
-	}
-	if t.result.IsProvisional {
-		return
-	}
-	t.storeRecord(key, &t.result.MutationResult)
-	if written != nil && t.result.Code != errcode.OK {
-		t.declareDead(written.Record.Descriptor.ComputeID(), written.Record.Placement)
-	}
-}
-
-// GetResult returns the stored result of a mutation of caller.
-func (v *View) GetResult(caller string, reference *catalog.ResultReference) *catalog.StoredResult {
-	key := makeResultKey(caller, reference.RequestID)
-	if descriptor := reference.Descriptor; descriptor != nil {
-		key = makeTombstoneKey(descriptor.ComputeID(), descriptor.UploadEpoch)
-	}
-	stored := new(catalog.StoredResult)
-	v.loadRecord(key, &stored.Result)
-	return stored
-}
-
-func (t *transaction) executeMutation(mutation *catalog.Mutation) error {
-	if err := t.deferIfBlocked(mutation); err != nil {
-		return err
-	}
-	switch {
-	case mutation.Commit != nil:
-		return t.commitVersion(mutation.Commit)
-	case mutation.Delete != nil:
-		return t.deleteObjects(mutation.Delete)
-	case mutation.CreateBucket != nil:
-		return t.createBucket(mutation.CreateBucket)
-	case mutation.DeleteBucket != nil:
-		return t.deleteBucket(mutation.DeleteBucket.Name)
-	case mutation.ConfigureBucket != nil:
-		return t.configureBucket(mutation.ConfigureBucket)
-	case mutation.Undelete != nil:
-		return t.undeleteVersion(mutation.Undelete)
-	case mutation.Purge != nil:
-		return t.purgeKeys(mutation.Purge)
-	case mutation.ConfirmErasure != nil:
-		return t.confirmErasure(mutation.ConfirmErasure)
-	case mutation.CreateUpload != nil:
-		return t.createUpload(mutation.CreateUpload)
-	case mutation.RegisterPart != nil:
-		return t.registerPart(mutation.RegisterPart)
-	case mutation.CompleteUpload != nil:
-		return t.completeUpload(mutation.CompleteUpload)
-	case mutation.AbortUpload != nil:
-		return t.abortUpload(mutation.AbortUpload)
-	case mutation.ExtendRetention != nil:
-		return t.extendRetention(mutation.ExtendRetention.Head.Descriptor.ComputeID())
-	case mutation.Abandon != nil:
-		t.abandonSegments(mutation.Abandon)
-	case mutation.Move != nil:
-		return t.moveSegments(mutation.Move)
-	case mutation.ApplyConfig != nil:
-		defer t.skipAddedDeadLogs()
-		return t.applyConfig(mutation.ApplyConfig.Signed)
-	case mutation.SetGroupState != nil:
-		return t.setGroupState(mutation.SetGroupState)
-	case mutation.SetRepairLimits != nil:
-		return t.changeRepairLimits(*mutation.SetRepairLimits, mutation.RepairSetting)
-	case mutation.PublishCertificates != nil:
-		t.publishCertificates(*mutation.PublishCertificates)
-	case mutation.ConfirmCertificate != nil:
-		t.confirmCertificate(mutation.ConfirmCertificate)
-	case mutation.ConfirmDisksDestroyed != nil:
-		return t.confirmDisksDestroyed(*mutation.ConfirmDisksDestroyed)
-	case mutation.SetQuota != nil:
-		t.setQuota(mutation.SetQuota)
-	case mutation.ConfirmAuditExport != nil:
-		return t.confirmAuditExport(*mutation.ConfirmAuditExport)
-	case mutation.RecordScrubRequest != nil:
-		t.appendAudit(catalog.AuditRequestScrub, "", "", "")
-	case mutation.RecordReads != nil:
-		return t.recordReads(*mutation.RecordReads, mutation.CallIDs)
-	case mutation.ReleaseLostShares != nil:
-		t.releaseLostShares()
-	case mutation.AcceptLostCommits != nil:
-		t.acceptLostCommits()
-	default:
-		t.err = errUnknownOperation
-	}
-	return nil
-}
-
-func (t *transaction) setRefusal(err error) {
-	t.result.Code, t.result.Message = errcode.GetCode(err), err.Error()
-}
-
-// deferRequest returns a refusal that is not stored, so that the request can be sent again.
-func (t *transaction) deferRequest(code errcode.Code, format string, arguments ...any) error {
-	t.result.IsProvisional = true
-	return errcode.New(code, format, arguments...)
-}
-
-func (t *transaction) storeRecord(key []byte, record any) {
-	if value := codec.Marshal(record); !t.cache.setValue(key, value) {
-		t.writeValue(key, value)
-	}
-}
-
-func (t *transaction) deleteRecord(key []byte) {
-	if !t.cache.setValue(key, nil) {
-		t.writeValue(key, nil)
-	}
-}
-
-// writeValue deletes key if value is nil.
-func (t *transaction) writeValue(key, value []byte) {
-	if value == nil {
-		t.recordError(key, t.batch.Delete(key, nil))
-	} else {
-		t.recordError(key, t.batch.Set(key, value, nil))
-	}
-}
-
-func (t *transaction) deleteRange(lower, upper []byte) {
-	t.recordError(lower, t.batch.DeleteRange(lower, upper, nil))
-}
-
-func (t *transaction) allocateSequence() uint64 {
-	t.counters.Sequence++
-	return t.counters.Sequence
+	m.applied.HasClockReading = false
 }

@@ -10,6 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/catalog/state/transaction"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -39,7 +43,7 @@ func TestCommitWaitsForUnregisteredDisks(t *testing.T) {
 	}
 	require.True(t, h.requireCode(errcode.Unavailable, makeCommit("key", early)).IsProvisional)
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(group, early.Record).State)
-	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
+	h.applyCommand(&commands.Command{UpdateServers: &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group: servers}}})
 	h.requireCode(errcode.OK, makeCommit("key", early))
 }
 
@@ -133,7 +137,7 @@ func TestUploadOfTheMostPartsCompletesRepeatedlyAndIsFreedInSteps(t *testing.T) 
 	require.NoError(t, err)
 	require.Equal(t, catalog.GetTag(newer.Descriptor.ComputeID()), current.ID)
 
-	require.True(t, h.applyCommand(&Command{Tick: new(testRetention)}).HasBacklog)
+	require.True(t, h.applyCommand(&commands.Command{Tick: new(testRetention)}).HasBacklog)
 	h.advanceClock(0)
 	require.EqualValues(t, 1, h.GetPlacementTotals(newer.Placement).SegmentCount)
 }
@@ -203,8 +207,8 @@ func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {
 	h := newHarness(t)
 	id := h.commitKey("key", 1).Descriptor.ComputeID()
 	h.closeOpenEpochs()
-	require.NoError(t, h.database.Set(makeSegmentKey(id), []byte{0xff}, pebble.NoSync))
-	statements, err := Read(h.database, func(view *View) (*[]catalog.Statement, error) {
+	require.NoError(t, h.database.Set(schema.MakeSegmentKey(id), []byte{0xff}, pebble.NoSync))
+	statements, err := queries.Read(h.database, func(view *queries.View) (*[]catalog.Statement, error) {
 		return new(view.ClassifyShares(&catalog.ClassifyRequest{Shares: []catalog.ShareReference{{ID: id, UploadEpoch: 1}}})), nil
 	})
 	require.Equal(t, errcode.Internal, errcode.GetCode(err))
@@ -213,7 +217,7 @@ func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {
 
 func TestLoadRefusesANewerFormat(t *testing.T) {
 	h := newHarness(t)
-	require.NoError(t, h.database.Set(clusterKey, codec.Marshal(clusterRecord{FormatVersion: FormatVersion + 1}), pebble.NoSync))
+	require.NoError(t, h.database.Set(schema.ClusterKey, codec.Marshal(schema.ClusterRecord{FormatVersion: schema.FormatVersion + 1}), pebble.NoSync))
 	require.ErrorIs(t, new(Machine).Load(h.database), errcode.ErrConfig)
 }
 
@@ -239,7 +243,7 @@ func TestInvalidMutationsAreRefusedBeforeTheLog(t *testing.T) {
 		"too many disks":  changeHead(func(head *catalog.WrittenSegment) { head.Acknowledgements = make([]topology.DiskID, 76) }),
 		"part number":     makeRegisterPart(catalog.UploadReference{Key: "key"}, catalog.MaxPartCount+1, new(h.newSegment(1))),
 	} {
-		_, err := NewRequestCommand(h.config, &peer, &mutation)
+		_, err := commands.NewRequestCommand(h.config, &peer, &mutation)
 		require.ErrorIs(t, err, errcode.ErrInvalid, name)
 	}
 	h.commitKey(strings.Repeat("é", catalog.MaxKeyLength/2), 1)
@@ -269,12 +273,12 @@ func FuzzMutation(f *testing.F) {
 			return
 		}
 		for _, peer := range peers {
-			command, err := NewRequestCommand(h.config, &peer, &mutation)
+			command, err := commands.NewRequestCommand(h.config, &peer, &mutation)
 			if err != nil {
 				continue
 			}
-			machine, batch := &Machine{cluster: h.machine.cluster, config: h.machine.config, counters: h.machine.counters}, h.database.NewIndexedBatch()
-			for _, command := range []*Command{command, {Tick: new(testUploadExpiry)}, {Tick: new(testRetention)}} {
+			machine, batch := &Machine{applied: transaction.AppliedState{Cluster: h.machine.applied.Cluster, Config: h.machine.applied.Config, Counters: h.machine.applied.Counters}}, h.database.NewIndexedBatch()
+			for _, command := range []*commands.Command{command, {Tick: new(testUploadExpiry)}, {Tick: new(testRetention)}} {
 				_, err := machine.Apply(batch, 0, codec.Marshal(command))
 				require.NoError(t, err)
 			}

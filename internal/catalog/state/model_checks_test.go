@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -35,7 +36,7 @@ func (m *model) checkState() {
 	m.checkUsage()
 	m.checkListings()
 	m.checkSegments()
-	require.NoError(m, m.err)
+	require.NoError(m, m.Err)
 }
 
 func (m *model) checkVersions() {
@@ -200,6 +201,6 @@ func (m *model) checkEverythingIsFreed() {
 	require.Equal(m, catalog.Totals{}, m.GetStatus().Totals)
 	require.Len(m, m.getMap().Placements, len(m.listWritablePlacements()))
 	for key := range m.dumpRecords() {
-		require.NotContains(m, []byte{tableBucket, tableCompletedUpload, tableIndex, tableObject, tablePage, tablePart, tableQueue, tableResult, tableSegment, tableUpload}, key[0])
+		require.NotContains(m, []byte{schema.TableBucket, schema.TableCompletedUpload, schema.TableIndex, schema.TableObject, schema.TablePage, schema.TablePart, schema.TableQueue, schema.TableResult, schema.TableSegment, schema.TableUpload}, key[0])
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -49,7 +51,7 @@ type modelUpload struct {
 }
 
 type sentCommand struct {
-	command *Command
+	command *commands.Command
 	result  catalog.MutationResult
 }
 
@@ -179,7 +181,7 @@ func (m *model) stepCreateUpload() {
 	metadata, expected := m.drawSegment(0)
 	metadata.Record.Upload = m.newNonce()
 	if m.sendMutation(expected, catalog.Mutation{CreateUpload: &catalog.CreateUploadRequest{Key: key, Metadata: metadata}}) {
-		m.uploads = append(m.uploads, &modelUpload{*makeUploadReference(key, &metadata.Record), metadata.Record, map[int]catalog.SegmentRecord{}, m.clock + testUploadExpiry})
+		m.uploads = append(m.uploads, &modelUpload{*queries.MakeUploadReference(key, &metadata.Record), metadata.Record, map[int]catalog.SegmentRecord{}, m.clock + testUploadExpiry})
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -33,7 +34,7 @@ func TestLookupSelectsParts(t *testing.T) {
 	unsignedHead, _ := h.commitParts("unsigned", partCount, false)
 	h.commitParts("short", catalog.PartsPerPage, true)
 	lookUp := func(key string, selection catalog.PartSelection) *catalog.Version {
-		version, err := Read(h.database, func(view *View) (*catalog.Version, error) {
+		version, err := queries.Read(h.database, func(view *queries.View) (*catalog.Version, error) {
 			return view.LookupVersion(&catalog.LookupRequest{Bucket: testBucket, Key: key, Parts: selection})
 		})
 		require.NoError(t, err)
@@ -65,13 +66,13 @@ func TestPagesLastAsLongAsTheirHead(t *testing.T) {
 	h := newHarness(t)
 	head, _ := h.commitParts("key", catalog.PartsPerPage+1, true)
 	request := &catalog.PartPagesRequest{Head: head.Descriptor.ComputeID(), Range: catalog.ByteRange{Length: math.MaxInt64}}
-	view := &View{reader: h.database}
+	view := &queries.View{Reader: h.database}
 	isVisible := func(string) bool { return true }
 	h.requireCode(errcode.OK, makeDelete("key"))
 	require.Len(t, view.GetPartPages(request, isVisible), 2)
 	require.Empty(t, view.GetPartPages(request, func(string) bool { return false }))
 	h.advanceClock(2 * h.config.Timing.Retention)
 	require.Empty(t, view.GetPartPages(request, isVisible))
-	require.Empty(t, view.listPages(request.Head, 0, math.MaxInt64))
-	require.NoError(t, view.err)
+	require.Empty(t, view.ListPages(request.Head, 0, math.MaxInt64))
+	require.NoError(t, view.Err)
 }

@@ -5,6 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -13,13 +15,13 @@ func TestSplitKeepsTheFormerSuccessorAndRecordsItsGroup(t *testing.T) {
 	source := *h.getMap().FindPlacement(h.commitKey("key", 100).Placement)
 	former := *h.replacePlacement(source.ID)
 	applySplit := func() error {
-		return h.applyCommand(&Command{ChangePlacement: &PlacementChange{Replaces: source.ID, Groups: source.Groups, FormerSuccessor: former.ID}}).GetError()
+		return h.applyCommand(&commands.Command{ChangePlacement: &commands.PlacementChange{Replaces: source.ID, Groups: source.Groups, FormerSuccessor: former.ID}}).GetError()
 	}
 	require.NoError(t, applySplit())
 	require.ErrorIs(t, applySplit(), errcode.ErrStale)
 	require.Equal(t, former.ID+1, h.getMap().FindPlacement(source.ID).Successor)
 	require.Equal(t, &former, h.getMap().FindPlacement(former.ID))
-	var history placementHistory
-	require.True(t, h.loadRecord(makePlacementHistoryKey(source.ID), &history))
+	var history schema.PlacementHistory
+	require.True(t, h.LoadRecord(schema.MakePlacementHistoryKey(source.ID), &history))
 	require.Equal(t, former.Groups[:1], history.FormerTargets)
 }

@@ -4,16 +4,17 @@ import (
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 )
 
-func (t *transaction) recordRecovery(recovery *Recovery) {
+func (t *execution) recordRecovery(recovery *commands.Recovery) {
 	// An export may have read the next sequences in the lost history.
 	if !recovery.IsLossless {
 		t.skipAuditSequence()
 	}
-	t.storeAuditRecord(catalog.AuditRecord{
-		Time: t.counters.Time, Caller: recovery.Caller, Action: catalog.AuditRecoverCatalog, Detail: fmt.Sprint("lossless=", recovery.IsLossless),
+	t.StoreAuditRecord(catalog.AuditRecord{
+		Time: t.Counters.Time, Caller: recovery.Caller, Action: catalog.AuditRecoverCatalog, Detail: fmt.Sprint("lossless=", recovery.IsLossless),
 	})
 	// finishRestore needs the time of the last recovered commit.
-	t.counters.Time = t.getCounters().Time
+	t.Counters.Time = t.GetCounters().Time
 }

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -19,7 +21,7 @@ func TestOperatorCannotPauseRepairIndefinitely(t *testing.T) {
 		grants, err := identity.ParseGrants(grantList)
 		require.NoError(t, err)
 		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), SetRepairLimits: &topology.RepairLimits{Paused: isPaused, BytesPerSecond: 7}}
-		command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), mutation)
+		command, err := commands.NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), mutation)
 		require.NoError(t, err)
 		return h.applyCommand(command).Code
 	}
@@ -37,7 +39,7 @@ func TestOperatorCannotPauseRepairIndefinitely(t *testing.T) {
 	h.advanceClock(3 * time.Hour)
 	require.Equal(t, errcode.OK, setPaused("operate", true))
 	require.Equal(t, errcode.OK, setPaused("*:admin", true))
-	h.advanceClock(2 * maxDelayDuration)
+	h.advanceClock(2 * schema.MaxDelayDuration)
 	require.True(t, h.getMap().Repair.Paused)
 }
 
@@ -47,11 +49,11 @@ func TestNewRepairLimitKeepsTheEndOfAPause(t *testing.T) {
 		grants, err := identity.ParseGrants(grantList)
 		require.NoError(t, err)
 		mutation := &catalog.Mutation{RequestID: catalog.NewRequestID(h.getMap()), SetRepairLimits: &topology.RepairLimits{Paused: true, BytesPerSecond: int64(rate)}}
-		command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("caller", grants)), mutation)
+		command, err := commands.NewRequestCommand(h.config, new(identity.NewClientPeer("caller", grants)), mutation)
 		require.NoError(t, err)
 		require.NoError(t, h.applyCommand(command).GetError())
 	}
-	h.advanceClock(maxDelayDuration)
+	h.advanceClock(schema.MaxDelayDuration)
 	require.Equal(t, topology.RepairLimits{BytesPerSecond: 1}, h.getMap().Repair)
 }
 
@@ -61,7 +63,7 @@ func applyOperatorMutation(t *testing.T, mutation catalog.Mutation) *topology.Ma
 	grants, err := identity.ParseGrants("operate")
 	require.NoError(t, err)
 	mutation.RequestID = catalog.NewRequestID(h.getMap())
-	command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), &mutation)
+	command, err := commands.NewRequestCommand(h.config, new(identity.NewClientPeer("operator", grants)), &mutation)
 	require.NoError(t, err)
 	require.NoError(t, h.applyCommand(command).GetError())
 	h.advanceClock(365 * 24 * time.Hour)
@@ -79,7 +81,7 @@ func (h *harness) applyWithGrants(grantList string, mutation catalog.Mutation) e
 	grants, err := identity.ParseGrants(grantList)
 	require.NoError(h, err)
 	mutation.RequestID = catalog.NewRequestID(h.getMap())
-	command, err := NewRequestCommand(h.config, new(identity.NewClientPeer("caller", grants)), &mutation)
+	command, err := commands.NewRequestCommand(h.config, new(identity.NewClientPeer("caller", grants)), &mutation)
 	require.NoError(h, err)
 	return h.applyCommand(command).Code
 }
@@ -106,7 +108,7 @@ func TestOperatorLimitReturnsToThePermanentOne(t *testing.T) {
 	h.advanceClock(3 * time.Hour)
 	require.Equal(t, errcode.OK, h.applyWithGrants("operate", newRateMutation(1)))
 	require.Equal(t, errcode.OK, h.applyWithGrants("*:admin", newRateMutation(1)))
-	h.advanceClock(2 * maxDelayDuration)
+	h.advanceClock(2 * schema.MaxDelayDuration)
 	require.EqualValues(t, 1, h.getMap().Repair.BytesPerSecond)
 }
 
@@ -124,9 +126,9 @@ func TestEachGroupHasItsOwnMaintenanceBudget(t *testing.T) {
 	require.Equal(t, errcode.Permission, h.applyWithGrants("operate", newStateMutation(0, topology.GroupMaintenance)))
 	require.Equal(t, errcode.OK, h.applyWithGrants("operate", newStateMutation(2, topology.GroupMaintenance)))
 	require.Equal(t, errcode.OK, h.applyWithGrants("operate", newStateMutation(2, topology.GroupDraining)))
-	h.advanceClock(4 * maxDelayDuration)
+	h.advanceClock(4 * schema.MaxDelayDuration)
 	require.Equal(t, topology.GroupDraining, h.getMap().FindGroup(2).State)
-	require.Zero(t, h.getDelayBudgets())
+	require.Zero(t, h.GetDelayBudgets())
 }
 
 func TestRepairSettingsDoNotOverwriteEachOther(t *testing.T) {
@@ -150,7 +152,7 @@ func TestRestoreEndsAPauseAndLimitsMaintenance(t *testing.T) {
 	h.requireCode(errcode.OK, newStateMutation(0, topology.GroupMaintenance))
 	h.restoreState()
 	require.Equal(t, topology.RepairLimits{BytesPerSecond: 5}, h.getMap().Repair)
-	require.Equal(t, map[topology.GroupID]time.Duration{0: maxDelayDuration}, h.GetStatus().DelayEnds.Maintenance)
-	h.advanceClock(maxDelayDuration)
+	require.Equal(t, map[topology.GroupID]time.Duration{0: schema.MaxDelayDuration}, h.GetStatus().DelayEnds.Maintenance)
+	h.advanceClock(schema.MaxDelayDuration)
 	require.Equal(t, topology.GroupActive, h.getMap().FindGroup(0).State)
 }

@@ -6,102 +6,81 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // finishRestore adapts a state that was restored from a backup to the history that was lost with the
 // voters. Servers and clients still hold numbers from that history, so every counter skips beyond
 // them. The epochs that were open in the backup, and all lost ones, become protected.
-func (t *transaction) finishRestore(initialization *Initialization) {
-	cluster := t.editCluster()
+func (t *execution) finishRestore(initialization *commands.Initialization) {
+	cluster := t.EditCluster()
 	clusterMap := &cluster.Map
-	cluster.ClusterID, cluster.EpochStartedAt = initialization.ClusterID, t.counters.Clock
+	cluster.ClusterID, cluster.EpochStartedAt = initialization.ClusterID, t.Counters.Clock
 	// The stored counters are still those of the backup's last command.
-	cluster.RestoredTo = t.getCounters().Time
-	clusterMap.Version, clusterMap.UploadEpoch = t.skipCounter(clusterMap.Version), t.skipCounter(clusterMap.UploadEpoch)
-	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(t.getUnixTime(time.Second)))
-	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), epochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
+	cluster.RestoredTo = t.GetCounters().Time
+	clusterMap.Version, clusterMap.UploadEpoch = t.SkipCounter(clusterMap.Version), t.SkipCounter(clusterMap.UploadEpoch)
+	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(t.GetUnixTime(time.Second)))
+	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), schema.EpochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
 	t.closeEpochsBelow(clusterMap.UploadEpoch)
-	hasEntries := t.counters.Sequence > 0
-	t.counters.Sequence = t.skipCounter(t.counters.Sequence)
+	hasEntries := t.Counters.Sequence > 0
+	t.Counters.Sequence = t.SkipCounter(t.Counters.Sequence)
 	for _, group := range clusterMap.Groups {
 		// The earlier statements stay: they are still true, and a server that is down needs them.
-		t.startDeadLog(group.ID, t.skipCounter(t.GetDeadLogCursor(group.ID)))
+		t.startDeadLog(group.ID, t.SkipCounter(t.GetDeadLogCursor(group.ID)))
 	}
 	clusterMap.RestoreEpoch, clusterMap.HasProtectedShares = clusterMap.UploadEpoch, true
-	clusterMap.CertificateEpoch = t.skipCounter(clusterMap.CertificateEpoch)
+	clusterMap.CertificateEpoch = t.SkipCounter(clusterMap.CertificateEpoch)
 	if !t.NeedsLostCommitSurvey() {
-		t.cluster.RestoredBackupSequence = t.counters.BackupSequence
+		t.Cluster.RestoredBackupSequence = t.Counters.BackupSequence
 	}
 	t.skipAuditSequence()
 	t.skipPositions()
 	// The lost history may have newer backups of every restored version.
-	t.counters.BackupSequence, t.counters.BackedUpUntil = t.counters.AuditSequence, max(t.counters.BackedUpUntil, t.getLatestTime())
+	t.Counters.BackupSequence, t.Counters.BackedUpUntil = t.Counters.AuditSequence, max(t.Counters.BackedUpUntil, t.GetLatestTime())
 	t.blockReads()
-	t.appendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.counters.Totals.ObjectCount))
-	if t.hasFormat5() {
-		t.deleteRecord(groupTimersKey)
-		t.limitRestoredDelays()
+	t.AppendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.Counters.Totals.ObjectCount))
+	if t.HasFormat5() {
+		t.DeleteRecord(schema.GroupTimersKey)
+		t.LimitRestoredDelays()
 	}
 	if hasEntries {
 		t.markAllUnexamined()
 	}
 }
 
-func (t *transaction) markAllUnexamined() {
-	for _, placement := range t.cluster.Map.Placements {
-		t.markUnexamined(placement.ID)
+func (t *execution) markAllUnexamined() {
+	for _, placement := range t.Cluster.Map.Placements {
+		t.MarkUnexamined(placement.ID)
 	}
 }
 
-func (t *transaction) getUnixTime(unit time.Duration) uint64 {
-	return uint64(max(t.counters.Time, 0)) / uint64(unit)
-}
-
-// skipCounter returns a value above those that counter has had in any lost history. The wall clock orders the restores, and
-// the fixed gap suffices for a single one under a wrong clock. A counter leads the clock by up to that gap, 4 s.
-func (t *transaction) skipCounter(counter uint64) uint64 {
-	const gap = 1 << 32
-	return max(counter+gap, t.getUnixTime(time.Nanosecond))
-}
-
 // skipAddedDeadLogs leaves a gap in the dead log of each group that the backup lacked. Its servers may have cursors of the lost history.
-func (t *transaction) skipAddedDeadLogs() {
-	for _, group := range t.cluster.Map.Groups {
-		if start := t.cluster.Map.RestoreEpoch; t.GetDeadLogCursor(group.ID) < start {
+func (t *execution) skipAddedDeadLogs() {
+	for _, group := range t.Cluster.Map.Groups {
+		if start := t.Cluster.Map.RestoreEpoch; t.GetDeadLogCursor(group.ID) < start {
 			t.startDeadLog(group.ID, start)
 		}
 	}
 }
 
-func (t *transaction) startDeadLog(group topology.GroupID, cursor uint64) {
-	t.storeRecord(makeKey(tableDeadLogBounds, uint64(group)), &deadLogBounds{Start: cursor, End: cursor})
+func (t *execution) startDeadLog(group topology.GroupID, cursor uint64) {
+	t.StoreRecord(schema.MakeKey(schema.TableDeadLogBounds, uint64(group)), &schema.DeadLogBounds{Start: cursor, End: cursor})
 }
 
 // isExpirySuspended reports whether due could destroy what the lost history has completed, undeleted or given a longer expiry.
-func (t *transaction) isExpirySuspended(due *task) bool {
-	return t.cluster.Map.HasProtectedShares && (due.Expiry != nil || due.Upload != nil && t.isRestoredUpload(due.Upload))
-}
-
-func (v *View) isRestoredUpload(reference *catalog.UploadReference) bool {
-	_, upload, err := v.getUnfinishedUpload(reference)
-	return err == nil && upload.Upload.Metadata.Descriptor.UploadEpoch < v.getCluster().getProtectedEpochEnd()
-}
-
-func (c *clusterRecord) getProtectedEpochEnd() uint64 {
-	if len(c.ProtectedEpochs) == 0 {
-		return 0
-	}
-	return c.ProtectedEpochs[len(c.ProtectedEpochs)-1].End
+func (t *execution) isExpirySuspended(due *schema.Task) bool {
+	return t.Cluster.Map.HasProtectedShares && (due.Expiry != nil || due.Upload != nil && t.IsRestoredUpload(due.Upload))
 }
 
 // releaseLostShares concerns only segments that the catalog does not know. Unconfirmed ones stay protected.
-func (t *transaction) releaseLostShares() {
-	cluster := t.editCluster()
+func (t *execution) releaseLostShares() {
+	cluster := t.EditCluster()
 	// This includes the quarantined shares of failed uploads, for which a purge would otherwise wait.
-	cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []epochRange{{End: cluster.Map.FirstOpenEpoch}}, false
-	t.exposeDownServers()
+	cluster.ReleasedEpochs, cluster.Map.HasProtectedShares = []schema.EpochRange{{End: cluster.Map.FirstOpenEpoch}}, false
+	t.ExposeDownServers()
 	t.unblockReads()
 	cluster.ProtectedEpochs = nil
-	t.appendAudit(catalog.AuditReleaseLostShares, "", "", "")
+	t.AppendAudit(catalog.AuditReleaseLostShares, "", "", "")
 }

@@ -7,6 +7,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -14,7 +17,7 @@ import (
 )
 
 func (h *harness) completeSurvey(buckets ...string) {
-	h.applyCommand(&Command{RecordLostCommits: &LostCommitSurvey{RestoreEpoch: h.getMap().RestoreEpoch, Buckets: buckets, IsComplete: true}})
+	h.applyCommand(&commands.Command{RecordLostCommits: &commands.LostCommitSurvey{RestoreEpoch: h.getMap().RestoreEpoch, Buckets: buckets, IsComplete: true}})
 }
 
 func (h *harness) setGroups(groups []topology.Group) {
@@ -69,7 +72,7 @@ func TestNothingExpiresBetweenRestoreAndRelease(t *testing.T) {
 	for _, expectedCount := range []int64{1, 0} {
 		h.advanceClock(testUploadExpiry + time.Hour)
 		h.advanceClock(testUploadExpiry + time.Hour)
-		bucket, err := h.getBucketRecord(testBucket)
+		bucket, err := h.GetBucketRecord(testBucket)
 		require.NoError(t, err)
 		require.Equal(t, []int64{expectedCount, expectedCount}, []int64{bucket.KeptCount, bucket.UploadCount})
 		h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
@@ -103,7 +106,7 @@ func TestDeadLogOfGroupThatTheBackupLacksHasAGap(t *testing.T) {
 func TestRestoreSkipsAuditSequenceAndCertificateEpoch(t *testing.T) {
 	h := newHarness(t)
 	h.commitKey("key", 1)
-	recordCount := h.getCounters().AuditSequence
+	recordCount := h.GetCounters().AuditSequence
 	restoreTime := catalog.Timestamp(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano())
 	h.restoreStateAt(restoreTime)
 	require.Greater(t, h.getMap().CertificateEpoch, uint64(1<<30))
@@ -115,15 +118,15 @@ func TestRestoreSkipsAuditSequenceAndCertificateEpoch(t *testing.T) {
 	}
 	require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: 1}).Records, int(recordCount+1))
 	require.EqualValues(t, recordCount+1, h.GetStatus().UnexportedAuditCount)
-	require.Equal(t, recordCount-1, h.getCluster().subtractAuditRecords(h.getCounters().AuditSequence, 2))
+	require.Equal(t, recordCount-1, h.GetCluster().SubtractAuditRecords(h.GetCounters().AuditSequence, 2))
 
-	h.machine.counters.AuditSequence += auditTrimInterval - h.machine.counters.AuditSequence%auditTrimInterval - 1
+	h.machine.applied.Counters.AuditSequence += queries.AuditTrimInterval - h.machine.applied.Counters.AuditSequence%queries.AuditTrimInterval - 1
 	h.commitKey("trims-the-log", 1)
 	require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{}).Records, int(recordCount+2))
 }
 
 func (h *harness) restoreStateAt(now catalog.Timestamp) {
-	command := NewInitializeCommand(&Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: FormatVersion})
+	command := commands.NewInitializeCommand(&commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion})
 	command.Time = now
 	h.applyBatch(codec.Marshal(command))
 }
@@ -140,7 +143,7 @@ func TestLaterRestoreOfOlderBackupHasHigherEpochs(t *testing.T) {
 func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
 	h := newHarness(t)
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
-	h.applyCommand(NewInitializeCommand(&Initialization{ClusterID: 1, FormatVersion: FormatVersion}))
+	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: schema.FormatVersion}))
 	require.Zero(t, h.getMap().RestoreEpoch)
 	require.False(t, h.ListDeadSegments(&catalog.DeadLogRequest{}).WasTrimmed)
 }

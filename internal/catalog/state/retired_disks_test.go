@@ -11,6 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -53,7 +56,7 @@ func (m *diskModel) countExposedIndexes() (maximum int) {
 func (m *diskModel) setUp(server topology.ServerID, isUp bool) {
 	servers := slices.Clone(m.getMap().FindGroup(server.Group).Servers)
 	servers[server.Slot].Up = isUp
-	m.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
+	m.applyCommand(&commands.Command{UpdateServers: &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
 }
 
 // moveAway moves every placement of a group of zone 0, with the oldest files first.
@@ -143,7 +146,7 @@ func TestOnlyARetiredDiskCanBeRecordedAsDestroyed(t *testing.T) {
 	// The old disk is put back, which retires the other.
 	servers := slices.Clone(h.getMap().FindGroup(server.Group).Servers)
 	servers[server.Slot] = old
-	h.applyCommand(&Command{UpdateServers: &ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
+	h.applyCommand(&commands.Command{UpdateServers: &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{server.Group: servers}}})
 	h.requireCode(errcode.NotFound, catalog.Mutation{ConfirmDisksDestroyed: &[]topology.DiskID{old.Disk}})
 	h.requireCode(errcode.OK, catalog.Mutation{ConfirmDisksDestroyed: &[]topology.DiskID{current.Disk}})
 	list := h.ListRetiredDisks()
@@ -165,10 +168,10 @@ func TestRemovedGroupRetiresItsDisks(t *testing.T) {
 	}
 	m.moveAway(removed)
 	isRemoved := func(voter topology.ServerID) bool { return voter.Group == removed }
-	m.applyCommand(&Command{UpdateServers: &ServerUpdate{Voters: slices.DeleteFunc(slices.Clone(m.getMap().Voters), isRemoved)}})
+	m.applyCommand(&commands.Command{UpdateServers: &commands.ServerUpdate{Voters: slices.DeleteFunc(slices.Clone(m.getMap().Voters), isRemoved)}})
 	arbiters := m.getMap().Arbiters
 	remaining := slices.DeleteFunc(slices.Clone(arbiters.Groups), func(group topology.GroupID) bool { return group == removed })
-	m.applyCommand(&Command{ChangeArbiters: &ArbiterChange{PreviousIndex: arbiters.Index, Next: topology.Arbiters{Groups: remaining}}})
+	m.applyCommand(&commands.Command{ChangeArbiters: &commands.ArbiterChange{PreviousIndex: arbiters.Index, Next: topology.Arbiters{Groups: remaining}}})
 	require.Empty(t, m.ListRetiredDisks().Disks)
 	m.requireCode(errcode.OK, catalog.Mutation{ApplyConfig: &catalog.ApplyConfigRequest{Signed: m.identities.UpdateConfig(func(config *topology.Config) {
 		config.Groups = slices.Delete(slices.Clone(config.Groups), removed, removed+1)
@@ -217,9 +220,9 @@ func TestPurgeWaitsForARetentionThatBeganInFormat1(t *testing.T) {
 	h := newHarness(t)
 	old := h.commitKey("key", 1)
 	h.commitKey("key", 2)
-	// Format 1 has no retiredRecord, and no key in the task.
-	require.NoError(t, h.database.Delete(makeRetirementKey(tableRetired, testBucket, "key", old.Descriptor.ComputeID()), nil))
-	for key, due := range scanRecords[task](h.View, makeKey(tableQueue), makePrefixEnd(makeKey(tableQueue))) {
+	// Format 1 has no RetiredRecord, and no key in the task.
+	require.NoError(t, h.database.Delete(schema.MakeRetirementKey(schema.TableRetired, testBucket, "key", old.Descriptor.ComputeID()), nil))
+	for key, due := range queries.ScanRecords[schema.Task](h.View, schema.MakeKey(schema.TableQueue), schema.MakePrefixEnd(schema.MakeKey(schema.TableQueue))) {
 		due.Bucket, due.Key = "", ""
 		h.setRecord(key, due)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -15,12 +16,12 @@ import (
 func TestRewriteOfWriteOnceKey(t *testing.T) {
 	h := newHarness(t)
 	h.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: "archive", IsWriteOnce: true}})
-	commit := func(grantsText string, dataLength int64, condition catalog.Condition) *Result {
+	commit := func(grantsText string, dataLength int64, condition catalog.Condition) *commands.Result {
 		head := h.newSegment(dataLength)
 		head.Record.Descriptor.Bucket = "archive"
 		grants, err := identity.ParseGrants(grantsText)
 		require.NoError(t, err)
-		command, err := NewRequestCommand(h.config, &identity.Peer{Kind: identity.Client, Name: head.Record.Descriptor.Writer, Grants: grants},
+		command, err := commands.NewRequestCommand(h.config, &identity.Peer{Kind: identity.Client, Name: head.Record.Descriptor.Writer, Grants: grants},
 			&catalog.Mutation{Commit: &catalog.CommitRequest{Key: "key", Head: head, Condition: condition}})
 		require.NoError(t, err)
 		return h.applyCommand(command)

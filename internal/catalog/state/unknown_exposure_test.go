@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -38,7 +39,7 @@ func TestDiskMissingAfterARestoreExposesRestoredFiles(t *testing.T) {
 	m.restoreState()
 	m.replaceDisk(topology.ServerID{Group: other})
 	require.Equal(t, 1, m.ListRetiredDisks().ExposedIndexCount)
-	m.updateLocations(m.listWritablePlacements()[0], m.getCounters().Sequence)
+	m.updateLocations(m.listWritablePlacements()[0], m.GetCounters().Sequence)
 	lost, returning := topology.ServerID{Group: other, Slot: 1}, topology.ServerID{Group: other, Slot: 2}
 	m.setUp(lost, false)
 	m.setUp(returning, false)
@@ -60,7 +61,7 @@ func TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles(t *testing.T) {
 	m.replaceDisk(topology.ServerID{Group: groups[0]})
 	m.setUp(down, false)
 	sequence := m.getSegment(record).Sequence
-	m.updateLocations(placement, sequence, SegmentLocation{Sequence: sequence, Groups: groups, IsConfirmed: true})
+	m.updateLocations(placement, sequence, commands.SegmentLocation{Sequence: sequence, Groups: groups, IsConfirmed: true})
 	require.Equal(t, 1, m.ListRetiredDisks().ExposedIndexCount)
 	m.replaceDisk(down)
 	m.replaceDisk(topology.ServerID{Group: down.Group, Slot: 1})
@@ -70,7 +71,7 @@ func TestDiskMissingAfterTheReleaseExposesUnconfirmedFiles(t *testing.T) {
 func TestDiskRetiredBeforeAPutExposesNothing(t *testing.T) {
 	h := newHarness(t)
 	h.replaceDisk(h.listWritablePlacements()[0].GetServer(h.config, 20))
-	mapVersion := h.getCluster().Map.Version
+	mapVersion := h.GetCluster().Map.Version
 	commitWithMap := func(startMapVersion uint64) int {
 		head := h.newSegment(1)
 		head.Acknowledgements[20], head.StartMapVersion = 0, startMapVersion
@@ -100,7 +101,7 @@ func TestRetiredDiskThatAcknowledgesAPutExposesItsFile(t *testing.T) {
 	h.replaceDisk(server)
 	commitWithRetiredDisk := func() int {
 		head := h.newSegment(1)
-		head.Acknowledgements[20], head.StartMapVersion = retired, h.getCluster().Map.Version
+		head.Acknowledgements[20], head.StartMapVersion = retired, h.GetCluster().Map.Version
 		h.requireCode(errcode.OK, makeCommit("key", head))
 		return h.ListRetiredDisks().ExposedIndexCount
 	}

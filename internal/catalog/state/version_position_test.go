@@ -25,7 +25,7 @@ func TestVersionListingOmitsNoVersionThatExistsThroughout(t *testing.T) {
 			require.NoError(t, err)
 			for _, version := range page.Versions {
 				listedCounts[version.ID]++
-				require.Equal(t, h.findLatestEntry(testBucket, key).getSummary().ID == version.ID, version.IsLatest, "seed %d", seed)
+				require.Equal(t, h.FindLatestEntry(testBucket, key).GetSummary().ID == version.ID, version.IsLatest, "seed %d", seed)
 			}
 			if !page.IsTruncated {
 				break

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -48,9 +50,9 @@ func TestVersionTimesIncreaseWhileTheClockGoesBack(t *testing.T) {
 func TestAliasKeepsTheTimesOfFormat2Undeletes(t *testing.T) {
 	h := newVersionedHarness(t)
 	first := h.commitNewVersion("key")
-	object := h.findObject(testBucket, "key")
+	object := h.FindObject(testBucket, "key")
 	object.RestoredAt = []catalog.Timestamp{first.ModifiedAt + 1}
-	h.setRecord(makeObjectKey(testBucket, "key"), object)
+	h.setRecord(schema.MakeObjectKey(testBucket, "key"), object)
 	h.commitNewVersion("key")
 	h.requireCode(errcode.OK, makeUndelete("key", first.ID))
 	versions, _ := h.listAllVersions(catalog.ListRequest{})
@@ -69,7 +71,7 @@ func TestJoinedPeriodsStillCoverEveryDestroyedVersion(t *testing.T) {
 	const key = "1/2/3/4/5/6/7/8/9/10/key"
 	h := newVersionedHarness(t)
 	var times []catalog.Timestamp
-	for range 2 * maxPeriodCount {
+	for range 2 * queries.MaxPeriodCount {
 		destroyed := h.commitNewVersion(key)
 		h.commitNewVersion(key)
 		h.requireCode(errcode.OK, makeVersionDelete(key, destroyed.ID))
@@ -85,12 +87,12 @@ func TestJoinedPeriodsStillCoverEveryDestroyedVersion(t *testing.T) {
 	}
 	h.purgeAndConfirm(catalog.PurgeRequest{IsPrefix: true})
 	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
-	h.requireNoKeyRecords(tableDestroyedPeriods)
+	h.requireNoKeyRecords(schema.TableDestroyedPeriods)
 }
 
 func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
-	h, history := newVersionedHarness(t), new(AuditHistory)
-	h.machine.cluster.Map.Origin = topology.NewCatalogOrigin(time.Now(), true)
+	h, history := newVersionedHarness(t), new(queries.AuditHistory)
+	h.machine.applied.Cluster.Map.Origin = topology.NewCatalogOrigin(time.Now(), true)
 	h.requireCode(errcode.OK, catalog.Mutation{SetRepairLimits: &topology.RepairLimits{}}) // This stores the cluster record.
 	isDestroyedAt := func(key string, time catalog.Timestamp) bool {
 		query := &catalog.DestroyedVersionQuery{Bucket: testBucket, Key: key, Time: time}
@@ -102,7 +104,7 @@ func TestAuditHistoryHasPromotionsBeforeFormat4(t *testing.T) {
 		kept, destroyed := h.commitNewVersion(key), h.commitNewVersion(key)
 		require.False(t, isDestroyedAt(key, destroyed.ModifiedAt))
 		h.requireCode(errcode.OK, makeVersionDelete(key, destroyed.ID))
-		promotedAt := h.getCounters().Time
+		promotedAt := h.GetCounters().Time
 		require.True(t, isDestroyedAt(key, destroyed.ModifiedAt))
 		require.False(t, isDestroyedAt(key, kept.ModifiedAt) || isDestroyedAt(key, promotedAt))
 		h.requireCode(errcode.OK, makeVersionDelete(key, kept.ID))

@@ -12,6 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/objectrules"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -24,7 +27,7 @@ func (h *harness) configureBucket(request catalog.ConfigureBucketRequest) {
 }
 
 // applyAsWriter applies mutation for a lab with the read and write grants.
-func (h *harness) applyAsWriter(mutation catalog.Mutation) *Result {
+func (h *harness) applyAsWriter(mutation catalog.Mutation) *commands.Result {
 	command := h.newCommand(mutation)
 	command.Request.IsBucketAdministrator = false
 	return h.applyCommand(command)
@@ -259,7 +262,7 @@ func TestVersioningMatchesModel(t *testing.T) {
 		all := slices.Concat(slices.Collect(maps.Values(m.versions))...)
 		for _, head := range m.heads {
 			isKept := slices.ContainsFunc(all, func(version *modelVersion) bool { return version.head == head })
-			require.Equal(t, isKept, m.findSegment(head) != nil, "seed %d", seed)
+			require.Equal(t, isKept, m.FindSegment(head) != nil, "seed %d", seed)
 		}
 		replayed := newReplica(t)
 		replayed.applyBatch(m.log...)
@@ -291,7 +294,7 @@ func (h *harness) purgeAndConfirm(request catalog.PurgeRequest) (stepCount int, 
 			return stepCount, ids
 		}
 		for _, purged := range page.Segments {
-			require.Nil(h, h.findSegment(purged.ID))
+			require.Nil(h, h.FindSegment(purged.ID))
 			ids = append(ids, purged.ID)
 		}
 		h.requireCode(errcode.OK, catalog.Mutation{ConfirmErasure: &catalog.ConfirmErasureRequest{Bucket: testBucket, Segments: page.Segments}})
@@ -299,7 +302,7 @@ func (h *harness) purgeAndConfirm(request catalog.PurgeRequest) (stepCount int, 
 }
 
 func (h *harness) requireNoKeyRecords(otherTables ...byte) {
-	tables := slices.Concat([]byte{tableExpiry, tableVersionID, tablePurged, tableSegment, tablePart, tableIndex}, purgeTables, otherTables)
+	tables := slices.Concat([]byte{schema.TableExpiry, schema.TableVersionID, schema.TablePurged, schema.TableSegment, schema.TablePart, schema.TableIndex}, objectrules.PurgeTables, otherTables)
 	for key := range h.dumpRecords() {
 		require.NotContains(h, tables, key[0], "record %q", key)
 	}
@@ -360,7 +363,7 @@ func TestKeptVersionsAreChargedAndProtected(t *testing.T) {
 	require.True(t, len(references) == 1 && *references[0].KeptVersion == rewritten.ID)
 	writer := identity.NewClientPeer("lab", identity.Grants{testBucket: identity.Read | identity.Write})
 	suspension := &catalog.ConfigureBucketRequest{Name: testBucket, Versioning: new(catalog.VersioningSuspended)}
-	_, err := NewRequestCommand(h.config, &writer, &catalog.Mutation{ConfigureBucket: suspension})
+	_, err := commands.NewRequestCommand(h.config, &writer, &catalog.Mutation{ConfigureBucket: suspension})
 	require.ErrorIs(t, err, errcode.ErrPermission)
 }
 
@@ -371,7 +374,7 @@ func TestVersionMutationsConflictWithLookups(t *testing.T) {
 	for _, mutation := range []catalog.Mutation{undelete, deletion, makePurge("a/b", false), makePurge("a/", true)} {
 		keys := h.machine.GetConflictKeys(codec.Marshal(h.newCommand(mutation)))
 		require.NotEmpty(t, keys)
-		require.Subset(t, ListLookupConflictKeys(testBucket, "a/b"), keys)
+		require.Subset(t, commands.ListLookupConflictKeys(testBucket, "a/b"), keys)
 	}
 }
 
@@ -391,10 +394,10 @@ func TestBucketShortensTheUploadExpiry(t *testing.T) {
 		h := newHarness(t)
 		h.configureBucket(catalog.ConfigureBucketRequest{UploadExpiry: &bucketExpiry})
 		upload := h.createUpload("key")
-		h.applyCommand(&Command{Tick: new(expected - time.Second)})
+		h.applyCommand(&commands.Command{Tick: new(expected - time.Second)})
 		_, err := h.GetUpload(&upload)
 		require.NoError(t, err)
-		h.applyCommand(&Command{Tick: new(time.Second)})
+		h.applyCommand(&commands.Command{Tick: new(time.Second)})
 		_, err = h.GetUpload(&upload)
 		require.ErrorIs(t, err, errcode.ErrUploadNotFound)
 	}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/devcluster"
@@ -71,16 +73,16 @@ func (c *cluster) generate(ctx context.Context, basePort int) (err error) {
 
 // initializeCatalog applies the commands that create an empty bucket and register the disks.
 func initializeCatalog(batch *pebble.Batch, config *topology.Config, signedConfig []byte, now catalog.Timestamp) (*state.Machine, error) {
-	update := &state.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{}}
+	update := &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{}}
 	for _, server := range config.ListServers() {
 		update.Groups[server.Group] = append(update.Groups[server.Group], topology.ServerStatus{Disk: getDiskID(server)})
 	}
 	creation := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: 1}, CreateBucket: &catalog.CreateBucketRequest{Name: devcluster.Bucket}}
 	machine := new(state.Machine)
-	for _, command := range []state.Command{
-		{InitializeFormat5: &state.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: state.FormatVersion}},
+	for _, command := range []commands.Command{
+		{InitializeFormat5: &commands.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: schema.FormatVersion}},
 		{UpdateServers: update},
-		{Time: now, Request: &state.Request{Caller: "admin", Mutation: creation}},
+		{Time: now, Request: &commands.Request{Caller: "admin", Mutation: creation}},
 	} {
 		if _, err := machine.Apply(batch, 0, codec.Marshal(command)); err != nil {
 			return nil, err

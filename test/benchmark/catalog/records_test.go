@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -49,7 +49,7 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 		for _, server := range clusterMap.Placements[0].ListServers(config) {
 			commit.Head.Acknowledgements = append(commit.Head.Acknowledgements, getDiskID(server))
 		}
-		command, err := state.NewRequestCommand(config, &peer, &catalog.Mutation{Commit: commit})
+		command, err := commands.NewRequestCommand(config, &peer, &catalog.Mutation{Commit: commit})
 		require.NoError(t, err)
 		command.Time = now
 		_, err = machine.Apply(committed, 0, codec.Marshal(command))

@@ -1,0 +1,138 @@
+package clusterrules
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// RegisterSegment adds a segment if its placement is writable and its acknowledgements satisfy the write rule.
+func (t *Rules) RegisterSegment(written *catalog.WrittenSegment) error {
+	record := &written.Record
+	placement := t.Cluster.Map.FindPlacement(record.Placement)
+	if placement == nil || placement.Successor != 0 {
+		return errcode.New(errcode.Stale, "placement %d was replaced during the write; write again", record.Placement)
+	}
+	holders, possibleHolders := t.checkAcknowledgements(placement, written.Acknowledgements)
+	if dimension := record.Descriptor.Dimension; !t.Config.SatisfiesWriteRule(holders, dimension) {
+		if t.Config.SatisfiesWriteRule(possibleHolders, dimension) {
+			return t.DeferRequest(errcode.Unavailable, "%d of the acknowledging disks are not registered yet", possibleHolders.Count()-holders.Count())
+		}
+		return errcode.New(errcode.Stale, "%d acknowledgements from current disks do not satisfy the write rule at dimension %d; write again", holders.Count(), dimension)
+	}
+	registered := &schema.SegmentRecord{Record: *record, ShareLength: t.Request.ShareLength}
+	t.insertSegment(record.Descriptor.ComputeID(), registered, t.Config.CountShares()-holders.Count())
+	if written.HasResentShares {
+		holders = mrlrc.ShareSet{}
+	}
+	t.exposeNewSegment(placement, registered, holders, written.StartMapVersion)
+	t.exposeAcknowledgedShares(registered, t.listRetiredHolders(placement, written.Acknowledgements))
+	return nil
+}
+
+// checkAcknowledgements returns the share indexes that a registered disk acknowledged. possibleHolders
+// adds those of disks that the catalog has never seen, which their groups are about to report.
+func (t *Rules) checkAcknowledgements(placement *topology.Placement, acknowledgements []topology.DiskID) (holders, possibleHolders mrlrc.ShareSet) {
+	for index, disk := range acknowledgements {
+		switch server := placement.GetServer(t.Config, index); {
+		case disk == 0 || t.mayBeRevoked(server):
+		case disk == t.Cluster.Map.GetServer(server).Disk:
+			holders.Add(index)
+			possibleHolders.Add(index)
+		case !t.LoadRecord(schema.MakeKey(schema.TableRetiredDisk, uint64(disk)), new(bool)):
+			possibleHolders.Add(index)
+		}
+	}
+	return holders, possibleHolders
+}
+
+// insertSegment stores record, with a new entry in its placement's index.
+func (t *Rules) insertSegment(id segment.ID, record *schema.SegmentRecord, missingCount int) {
+	record.Sequence = t.AllocateSequence()
+	t.StoreRecord(schema.MakeSegmentKey(id), record)
+	t.StoreRecord(schema.MakeIndexKey(record.Record.Placement, record.Sequence),
+		&schema.IndexRecord{Descriptor: record.Record.Descriptor, ShareLength: record.ShareLength, MissingCount: missingCount})
+	t.countSegment(record, +1)
+}
+
+func (t *Rules) removeIndexEntry(record *schema.SegmentRecord) {
+	t.DeleteRecord(schema.MakeIndexKey(record.Record.Placement, record.Sequence))
+	if t.Cluster.WasRestored {
+		t.setUnconfirmed(record, false)
+	}
+	t.countSegment(record, -1)
+}
+
+func (t *Rules) countSegment(record *schema.SegmentRecord, sign int64) {
+	totals := t.GetPlacementTotals(record.Record.Placement)
+	totals.SegmentCount += sign
+	totals.ShareBytes += sign * record.ShareLength
+	totals.LastSequence = max(totals.LastSequence, record.Sequence)
+	dimension := record.Record.Descriptor.Dimension
+	if totals.SegmentCounts[dimension] += sign; totals.SegmentCounts[dimension] == 0 {
+		delete(totals.SegmentCounts, dimension)
+	}
+	t.storePlacementTotals(record.Record.Placement, &totals)
+}
+
+func (t *Rules) storePlacementTotals(placement topology.PlacementID, totals *catalog.PlacementTotals) {
+	t.StoreRecord(schema.MakeKey(schema.TablePlacementTotals, uint64(placement)), totals)
+}
+
+func (t *Rules) MoveSegments(request *catalog.MoveRequest) error {
+	from, to := t.Cluster.Map.FindPlacement(request.From), t.Cluster.Map.FindPlacement(request.To)
+	if from == nil || to == nil || from.Successor != to.ID {
+		return errcode.New(errcode.Stale, "placement %d is not the successor of placement %d", request.To, request.From)
+	}
+	if server := t.Request.Server; !to.HasGroup(server.Group) {
+		return errcode.New(errcode.Permission, "server %s is not in placement %d", server, to.ID)
+	}
+	holders, _ := t.checkAcknowledgements(to, request.Acknowledgements)
+	survivingRank, retiredHolders := t.Config.GetSurvivingRank(holders), t.listRetiredHolders(to, request.Acknowledgements)
+	response := new(catalog.MoveResponse)
+	t.exposeBeforeConfirmation(from.ID)
+	for _, id := range request.Segments {
+		switch record := t.FindSegment(id); {
+		case record == nil || record.Record.Placement != from.ID:
+			response.AbsentCount++
+		case survivingRank < record.Record.Descriptor.Dimension &&
+			!t.Cluster.Map.IsRebuiltAt(t.Config, from, to, holders, record.Record.Descriptor.Dimension):
+			response.Refused = append(response.Refused, id)
+		default:
+			t.switchPlacement(id, record, from, to, t.Config.CountShares()-holders.Count())
+			t.exposeAcknowledgedShares(record, retiredHolders)
+			response.MovedCount++
+		}
+	}
+	t.Result.Move = response
+	t.removeIfEmptied(from.ID)
+	return nil
+}
+
+func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, from, to *topology.Placement, missingCount int) {
+	oldSequence := record.Sequence
+	t.removeIndexEntry(record)
+	record.Record.Placement = to.ID
+	t.insertSegment(id, record, missingCount)
+	leftGroups := slices.DeleteFunc(t.appendFormerTargets(slices.Clone(from.Groups), from.ID), to.HasGroup)
+	for _, group := range leftGroups {
+		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID})
+	}
+	t.moveExposure(from.ID, oldSequence, record, leftGroups)
+}
+
+func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, isPurged bool) {
+	t.DeleteRecord(schema.MakeSegmentKey(id))
+	t.removeIndexEntry(record)
+	// A move that a restore has lost may have left shares in any group.
+	if isPurged || record.Record.Descriptor.UploadEpoch < t.Cluster.Map.RestoreEpoch {
+		t.DeclarePurged(id)
+	} else {
+		t.DeclareDead(id, record.Record.Placement)
+	}
+}

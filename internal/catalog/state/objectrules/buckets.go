@@ -1,0 +1,63 @@
+package objectrules
+
+import (
+	"fmt"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func (t *Rules) storeBucket(bucket *schema.BucketRecord) {
+	t.StoreRecord(schema.MakeNameKey(schema.TableBucket, bucket.Name), bucket)
+}
+
+func (t *Rules) CreateBucket(request *catalog.CreateBucketRequest) error {
+	if _, err := t.GetBucketRecord(request.Name); err == nil {
+		return errcode.New(errcode.Exists, "bucket %q already exists", request.Name)
+	}
+	if t.Counters.Totals.BucketCount >= catalog.MaxBucketCount {
+		return errcode.New(errcode.Quota, "the cluster has reached its limit of %d buckets", catalog.MaxBucketCount)
+	}
+	bucket := &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.Counters.Time, IsWriteOnce: request.IsWriteOnce}}
+	bucket.PredecessorDeletedAt = t.FindTombstone(schema.HashName(bucket.Name, bucketTombstoneName)).ChangedAt
+	if err := t.recordBucketChange(bucket.Name, 0, bucketTombstoneName); err != nil {
+		return err
+	}
+	bucket.PurgedKeyCount = t.CountPurgeMarkers(bucket.Name)
+	t.storeBucket(bucket)
+	t.Counters.Totals.BucketCount++
+	t.AppendAudit(catalog.AuditCreateBucket, request.Name, "", fmt.Sprintf("write_once=%t", request.IsWriteOnce))
+	return nil
+}
+
+func (t *Rules) DeleteBucket(name string) error {
+	bucket, err := t.GetBucketRecord(name)
+	if err != nil {
+		return err
+	}
+	if bucket.ObjectCount > 0 {
+		return errcode.New(errcode.NotEmpty, "bucket %q has %d keys; delete them first", name, bucket.ObjectCount)
+	}
+	if bucket.KeptCount > 0 {
+		return errcode.New(errcode.NotEmpty, "bucket %q has %d kept versions and delete markers; coset rm -r --purge --force removes them",
+			name, bucket.KeptCount)
+	}
+	if err := t.recordBucketChange(name, 0, bucketTombstoneName); err != nil {
+		return err
+	}
+	prefix := schema.MakeBucketPrefix(schema.TableUpload, name)
+	for _, upload := range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		t.discardUpload(bucket, upload)
+	}
+	prefix = schema.MakeBucketPrefix(schema.TableCompletedUpload, name)
+	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
+	prefix = schema.MakeBucketPrefix(schema.TableDestroyedPeriods, name)
+	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
+	t.DeleteRecord(schema.MakeNameKey(schema.TableBucket, name))
+	t.DeleteRecord(schema.MakeNameKey(schema.TableCORS, name))
+	t.Counters.Totals.BucketCount--
+	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")
+	return nil
+}

@@ -1,0 +1,165 @@
+package objectrules
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
+	head := &request.Head.Record
+	bucket, err := t.GetBucketRecord(head.Descriptor.Bucket)
+	if err != nil {
+		return err
+	}
+	previous := t.findReplacedObject(bucket, request.Key, request.Condition)
+	object := schema.NewObjectRecord(head)
+	object.WriteDuration = request.WriteDuration
+	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
+		return err
+	}
+	var replacedCharges []schema.Charge
+	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
+		replacedCharges = previous.Charges
+	}
+	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
+		return err
+	}
+	if err := t.RegisterSegment(&request.Head); err != nil {
+		return err
+	}
+	t.replaceObject(bucket, request.Key, previous, object, request.Condition)
+	return nil
+}
+
+// checkCondition returns the reason why previous, which may be nil, cannot be replaced.
+func checkCondition(bucket *schema.BucketRecord, key string, previous *schema.ObjectRecord, condition catalog.Condition) error {
+	switch {
+	case previous == nil && condition.IfMatch != nil:
+		return catalog.NewLookupError(errcode.NotFound, bucket.Name, key)
+	case previous == nil:
+		return nil
+	case condition.IfNoneMatch:
+		return errcode.New(errcode.Precondition, "key %q already exists in bucket %q", key, bucket.Name)
+	case condition.IfMatch != nil && *condition.IfMatch != catalog.GetTag(previous.Head):
+		return errcode.New(errcode.Precondition, "the current version of key %q is %x; expected %x", key, catalog.GetTag(previous.Head), *condition.IfMatch)
+	case bucket.IsWriteOnce:
+		return errcode.New(errcode.WriteOnce, "key %q exists and bucket %q is write-once; use another key", key, bucket.Name)
+	default:
+		return nil
+	}
+}
+
+// isKept reports whether the current version object moves to the history when it is overwritten or deleted.
+func isKept(bucket *schema.BucketRecord, object *schema.ObjectRecord) bool {
+	return bucket.Versioning == catalog.VersioningEnabled || object.IsVersioned
+}
+
+// replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite takes the position of previous.
+func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) {
+	action := catalog.AuditWrite
+	switch {
+	case isRewrite(condition):
+		action = catalog.AuditRewrite
+		t.storeRewrittenObject(bucket, key, previous, object)
+	case previous == nil:
+		t.removePurgeMarker(bucket, key)
+	case isKept(bucket, previous):
+		t.keepObject(bucket, key, previous)
+	default:
+		t.recordDestroyedEntry(bucket, &schema.HistoryRecord{Key: key, Object: previous}, action)
+		t.retireObject(bucket, key, previous)
+	}
+	if !isRewrite(condition) {
+		object.ModifiedAt, object.IsVersioned = t.getChangeTime(bucket, key), bucket.Versioning == catalog.VersioningEnabled
+		t.setWriteDate(bucket, key, previous, object)
+		t.recordSelfMove(previous, object, condition)
+		t.releaseNullVersion(bucket, key)
+		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
+		t.storeCurrentObject(bucket, key, object)
+	}
+	t.storeBucket(bucket)
+	t.Result.Version = new(object.GetSummary())
+	t.appendVersionAudit(action, bucket.Name, key, t.Result.Version.ID)
+}
+
+func (t *Rules) storeCurrentObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+	t.countObject(bucket, object, +1)
+	t.StoreRecord(schema.MakeObjectKey(bucket.Name, key), object)
+}
+
+func (t *Rules) removeCurrentObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+	t.DeleteRecord(schema.MakeObjectKey(bucket.Name, key))
+	t.storeTombstone(bucket.Name, key, object)
+}
+
+func (t *Rules) retireObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+	t.countObject(bucket, object, -1)
+	t.retireSegments(bucket.Name, key, object.Head, object.PartList)
+}
+
+// destroyObject removes the current version of key without keeping it. The caller stores bucket.
+func (t *Rules) destroyObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord, action catalog.AuditAction) {
+	t.recordDestroyedEntry(bucket, &schema.HistoryRecord{Key: key, Object: object}, action)
+	bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
+	t.retireObject(bucket, key, object)
+	t.removeCurrentObject(bucket, key, object)
+	t.appendVersionAudit(action, bucket.Name, key, catalog.GetTag(object.Head))
+}
+
+func (t *Rules) DeleteObjects(request *catalog.DeleteRequest) error {
+	bucket, err := t.GetBucketRecord(request.Bucket)
+	if err != nil {
+		return err
+	}
+	if bucket.IsWriteOnce {
+		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a delete"); err != nil {
+			return err
+		}
+	}
+	if err := t.checkTargetsUnchanged(bucket, request.Targets); err != nil {
+		return err
+	}
+	versions := map[int]*catalog.VersionSummary{}
+	for index, target := range request.Targets {
+		deleteTarget := t.deleteObject
+		if target.Version != nil {
+			deleteTarget = t.deleteVersion
+		}
+		outcome, version := deleteTarget(bucket, target)
+		if t.Result.Deletes = append(t.Result.Deletes, outcome); version != nil {
+			versions[index], t.Result.DeletedVersions = version, versions
+		}
+	}
+	t.storeBucket(bucket)
+	return nil
+}
+
+// deleteObject also returns the delete marker that it adds in a versioned bucket.
+func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteTarget) (catalog.DeleteOutcome, *catalog.VersionSummary) {
+	object := t.FindObject(bucket.Name, target.Key)
+	if object == nil && target.IfMatch == nil {
+		t.storeTombstone(bucket.Name, target.Key, nil) // An earlier write of the key may still be on its way.
+	}
+	switch {
+	case object == nil && (!target.MarksAbsentKey || target.IfMatch != nil || bucket.Versioning == catalog.Unversioned):
+		return catalog.DeleteKeyNotFound, nil
+	case object == nil:
+		t.AppendAudit(catalog.AuditDelete, bucket.Name, target.Key, "")
+	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head):
+		return catalog.DeletePreconditionFailed, nil
+	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, object):
+		return catalog.DeleteWouldEndMove, nil
+	case isKept(bucket, object):
+		t.keepObject(bucket, target.Key, object)
+		t.removeCurrentObject(bucket, target.Key, object)
+		t.appendVersionAudit(catalog.AuditDelete, bucket.Name, target.Key, catalog.GetTag(object.Head))
+	default:
+		t.destroyObject(bucket, target.Key, object, catalog.AuditDelete)
+	}
+	if bucket.Versioning == catalog.Unversioned {
+		return catalog.DeleteSucceeded, nil
+	}
+	return catalog.DeleteSucceeded, t.addDeleteMarker(bucket, target.Key)
+}

@@ -1,0 +1,137 @@
+package objectrules
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+// PurgeTables are the tables that refer to a key, in the order in which a purge visits them.
+var PurgeTables = []byte{schema.TablePurged, schema.TableUpload, schema.TableHistory, schema.TableObject, schema.TableRetired, schema.TableCompletedUpload}
+
+// purgeStep removes up to catalog.MaxDeleteCount records.
+type purgeStep struct {
+	*Rules
+	selection    *catalog.PurgeRequest
+	bucket       *schema.BucketRecord
+	response     catalog.PurgeResponse
+	removedCount int
+}
+
+func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
+	bucket, err := t.GetPurgeableBucket(request.Bucket, t.Request.IsBucketAdministrator)
+	if err != nil {
+		return err
+	}
+	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
+	if len(request.Cursor) > 0 {
+		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
+	}
+	for ; len(tables) > 0 && step.response.NextCursor == nil; tables = tables[1:] {
+		step.purgeTable(tables[0])
+	}
+	if !request.IsPrefix && step.response.NextCursor == nil {
+		t.markUnmatchedPurge(bucket, request.Key)
+	}
+	if !bucket.IsDeleted {
+		t.storeBucket(bucket)
+	}
+	t.storePurgeTombstone(request)
+	t.Result.Purge = &step.response
+	return nil
+}
+
+func (s *purgeStep) purgeTable(table byte) {
+	switch table {
+	case schema.TablePurged:
+		// An earlier purge is unconfirmed. Its statements may have been trimmed while a server was down.
+		purgeRecords(s, table, func(key []byte, purged *schema.PurgedRecord) {
+			if id := schema.GetLastSegmentID(key); purged.IsDead && id != (segment.ID{}) {
+				s.DeclarePurged(id)
+			}
+		})
+	case schema.TableUpload:
+		purgeRecords(s, table, func(_ []byte, upload *schema.UploadRecord) {
+			s.discardUpload(s.bucket, upload)
+			s.addPurgeMarker(s.bucket, upload.Upload.Key)
+			s.auditPurgeWithoutVersion(upload.Upload.Key, "upload", upload.Upload.ID)
+			s.response.UploadCount++
+		})
+	case schema.TableHistory:
+		purgeRecords(s, table, func(_ []byte, entry *schema.HistoryRecord) {
+			s.addPurgeMarker(s.bucket, entry.Key)
+			if s.destroyHistoryEntry(s.bucket, entry, catalog.AuditPurge); entry.Marker != nil {
+				s.response.DeleteMarkerCount++
+				s.requireConfirmation(entry.Key)
+			} else if entry.Object != nil {
+				s.response.VersionCount++
+			}
+		})
+	case schema.TableObject:
+		purgeRecords(s, table, func(key []byte, object *schema.ObjectRecord) {
+			s.addPurgeMarker(s.bucket, schema.GetObjectName(s.bucket.Name, key))
+			s.destroyObject(s.bucket, schema.GetObjectName(s.bucket.Name, key), object, catalog.AuditPurge)
+			s.response.VersionCount++
+		})
+	case schema.TableRetired:
+		purgeRecords(s, table, func(key []byte, retired *schema.RetiredRecord) {
+			s.DeleteRecord(key)
+			s.addPurgeMarker(s.bucket, retired.Key)
+			s.auditPurgeWithoutVersion(retired.Key, "retained", catalog.GetTag(schema.GetLastSegmentID(key)))
+			s.retireSegments(s.bucket.Name, retired.Key, schema.GetLastSegmentID(key), retired.PartList)
+		})
+	case schema.TableCompletedUpload:
+		purgeRecords(s, table, func(key []byte, _ *schema.UploadRecord) { s.DeleteRecord(key) })
+	}
+}
+
+// auditPurgeWithoutVersion records the purge of an unfinished upload, or of a segment in its retention.
+func (s *purgeStep) auditPurgeWithoutVersion(key, kind string, id catalog.Tag) {
+	s.AppendAudit(catalog.AuditPurge, s.bucket.Name, key, fmt.Sprintf("%x %s", id, kind))
+}
+
+// requireConfirmation keeps the purge of key unconfirmed although it may have no segment left.
+func (s *purgeStep) requireConfirmation(key string) {
+	s.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, s.bucket.Name, key, segment.ID{}), &schema.PurgedRecord{Key: key, IsDead: true})
+}
+
+func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {
+	lower, upper := queries.GetPurgeRange(table, s.selection)
+	for key, record := range queries.ScanRecords[Record](&s.View, lower, upper) {
+		if s.removedCount == catalog.MaxDeleteCount {
+			s.response.NextCursor = slices.Clone(key)
+			return
+		}
+		remove(key, record)
+		s.removedCount++
+	}
+}
+
+func (t *Rules) ConfirmErasure(request *catalog.ConfirmErasureRequest) error {
+	if _, err := t.GetPurgeableBucket(request.Bucket, t.Request.IsBucketAdministrator); err != nil {
+		return err
+	}
+	var keys []string
+	counts := map[string]int{}
+	for _, purged := range request.Segments {
+		var record schema.PurgedRecord
+		if key := schema.MakeRetirementKey(schema.TablePurged, request.Bucket, purged.Key, purged.ID); t.LoadRecord(key, &record) && record.IsDead {
+			t.DeleteRecord(key)
+			if _, isListed := counts[purged.Key]; !isListed {
+				keys, counts[purged.Key] = append(keys, purged.Key), 0
+			}
+			if purged.ID != (segment.ID{}) {
+				counts[purged.Key]++
+			}
+		}
+	}
+	for _, key := range keys {
+		t.AppendAudit(catalog.AuditConfirmErasure, request.Bucket, key, fmt.Sprint("segment_count=", counts[key]))
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package objectrules
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// retireSegments schedules the death of a segment of key and of the parts in partList, which may be 0. Until then they stay
+// in the per-placement index, so reads in progress and repair continue. In a purge, they die at the next tick.
+func (t *Rules) retireSegments(bucket, key string, id segment.ID, partList uint64) {
+	dueAt, retirement := t.GetRetentionEnd(), &schema.Task{Segment: id, PartList: partList, RetiredAt: t.Counters.Clock}
+	switch {
+	case t.Request != nil && t.Request.Mutation.Purge != nil:
+		dueAt, retirement.Bucket, retirement.Key = t.Counters.Clock, bucket, key
+		t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, id), &schema.PurgedRecord{Key: key})
+	default:
+		retirement.Bucket, retirement.Key = bucket, key
+		t.StoreRecord(schema.MakeRetirementKey(schema.TableRetired, bucket, key, id), &schema.RetiredRecord{Key: key, PartList: partList})
+	}
+	t.ScheduleTask(dueAt, retirement)
+}
+
+func (t *Rules) ExtendRetention(head segment.ID) error {
+	record := t.FindSegment(head)
+	if record == nil {
+		return errcode.New(errcode.NotFound, "version %x was superseded and its retention has ended", catalog.GetTag(head))
+	}
+	record.ExtendedUntil = t.GetRetentionEnd()
+	t.StoreRecord(schema.MakeSegmentKey(head), record)
+	return nil
+}
+
+// EndRetention unregisters the task's segments, or schedules it again for a reader. It returns what is left
+// of budget; if nothing is, the task is unfinished and runs again in the next tick.
+func (t *Rules) EndRetention(due *schema.Task, budget int) int {
+	isPurged := due.Key != "" && t.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, due.Bucket, due.Key, due.Segment), new(schema.PurgedRecord))
+	markDead := func(id segment.ID) {
+		if isPurged {
+			t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, due.Bucket, due.Key, id), &schema.PurgedRecord{Key: due.Key, IsDead: true})
+		}
+	}
+	if record := t.FindSegment(due.Segment); record != nil {
+		if dueAt := min(record.ExtendedUntil, due.RetiredAt+catalog.MaxRetention); dueAt > t.Counters.Clock && !isPurged {
+			t.ScheduleTask(dueAt, due)
+			return budget
+		}
+		t.UnregisterSegment(due.Segment, record, isPurged)
+		if due.PartList != 0 {
+			t.deletePages(due.Segment)
+		}
+	}
+	if due.PartList != 0 {
+		for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, due.PartList, 0) {
+			t.UnregisterSegment(part.ID, t.RequireSegment(part.ID), isPurged)
+			t.DeleteRecord(key)
+			markDead(part.ID)
+			if budget--; budget == 0 {
+				return 0
+			}
+		}
+	}
+	// The head is marked last, so that it keeps a purge waiting for the parts.
+	if markDead(due.Segment); due.Key != "" {
+		t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, due.Bucket, due.Key, due.Segment))
+	}
+	return budget
+}

@@ -1,0 +1,71 @@
+package objectrules
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// checkReplacement returns the reason why object cannot replace previous, which may be nil. The object of a rewrite takes over
+// the charges and the modification time, so that neither a quota nor a synchronization sees a change.
+//
+// The catalog cannot compare contents, so in a write-once or versioned bucket only an administrator's claim of a rewrite counts.
+func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) error {
+	err := checkCondition(bucket, key, previous, condition)
+	if err == nil && condition.IfNotPurged {
+		err = t.checkNotPurged(bucket, key, condition)
+	}
+	if !isRewrite(condition) {
+		if err == nil {
+			err = t.checkKeyUnchanged(bucket, key, previous)
+		} else if errcode.GetCode(err) == errcode.WriteOnce && condition.IfMatch != nil {
+			// This refusal is the only one that writes: a gateway acknowledges the repetition of a write with it.
+			t.renewCurrentVersion(bucket.Name, key, previous)
+		}
+		return err
+	}
+	switch code, denial := errcode.GetCode(err), queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a rewrite"); {
+	case code != errcode.OK && code != errcode.WriteOnce:
+		return err
+	case denial != nil:
+		return denial
+	case object.Size != previous.Size:
+		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
+	}
+	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
+	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
+	object.PendingMoveCount = previous.PendingMoveCount
+	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
+	return nil
+}
+
+// findReplacedObject returns the kept version that a rewrite names, or else the current version, or nil.
+func (t *Rules) findReplacedObject(bucket *schema.BucketRecord, key string, condition catalog.Condition) *schema.ObjectRecord {
+	if isRewrite(condition) {
+		if entry := t.FindHistoryEntry(bucket.Name, key, *condition.IfMatch); entry != nil && entry.Object != nil {
+			return entry.Object
+		}
+	}
+	return t.FindObject(bucket.Name, key)
+}
+
+// storeRewrittenObject puts object in the position of previous, which is not kept. The caller stores bucket.
+func (t *Rules) storeRewrittenObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord) {
+	if current, entry := t.FindVersion(bucket.Name, key, catalog.GetTag(previous.Head)); current != nil {
+		t.retireObject(bucket, key, previous)
+		t.storeCurrentObject(bucket, key, object)
+	} else if entry != nil {
+		t.removeHistoryEntry(bucket, entry)
+		t.retireSegments(bucket.Name, key, previous.Head, previous.PartList)
+		entry.Object = object
+		t.storeHistoryEntry(bucket, entry)
+	}
+	for _, entry := range t.removeAliases(bucket, key, object.Aliases) {
+		t.storeAlias(bucket, entry, object, entry.Alias.Summary.ModifiedAt, entry.Alias.EarlierTimes)
+	}
+}
+
+func isRewrite(condition catalog.Condition) bool {
+	return condition.IsRewrite && condition.IfMatch != nil
+}

@@ -1,0 +1,164 @@
+package objectrules
+
+import (
+	"cmp"
+	"encoding/hex"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+func (t *Rules) CreateUpload(request *catalog.CreateUploadRequest) error {
+	metadata := &request.Metadata.Record
+	reference := queries.MakeUploadReference(request.Key, metadata)
+	bucket, err := t.GetBucketRecord(reference.Bucket)
+	if err != nil {
+		return err
+	}
+	if _, err := t.GetUpload(reference); err == nil {
+		return errcode.New(errcode.Exists, "upload %x of key %q already exists", reference.ID, reference.Key)
+	}
+	if bucket.UploadCount >= catalog.MaxUploadCount {
+		return errcode.New(errcode.Quota, "bucket %q has reached its limit of %d unfinished uploads; abort some", bucket.Name, catalog.MaxUploadCount)
+	}
+	if err := t.RegisterSegment(&request.Metadata); err != nil {
+		return err
+	}
+	upload := &schema.UploadRecord{
+		Upload:   catalog.Upload{UploadReference: *reference, Writer: metadata.Descriptor.Writer, CreatedAt: t.Counters.Time, Metadata: *metadata},
+		PartList: t.AllocateSequence(),
+	}
+	t.StoreRecord(schema.MakeUploadKey(schema.TableUpload, reference), upload)
+	t.countUpload(bucket, upload, +1)
+	expiry := min(t.Config.Timing.UploadExpiry, cmp.Or(bucket.UploadExpiry, t.Config.Timing.UploadExpiry))
+	t.ScheduleTask(t.Counters.Clock+expiry, &schema.Task{Upload: reference, PartList: upload.PartList})
+	t.AppendAudit(catalog.AuditCreateUpload, reference.Bucket, reference.Key, hex.EncodeToString(reference.ID[:]))
+	return nil
+}
+
+func (t *Rules) RegisterPart(request *catalog.RegisterPartRequest) error {
+	record := &request.Part.Record
+	reference := queries.MakeUploadReference(request.Key, record)
+	_, upload, err := t.GetUnfinishedUpload(reference)
+	if err != nil {
+		return err
+	}
+	key := schema.MakeKey(schema.TablePart, upload.PartList, uint64(record.PartNumber))
+	var previous schema.PartRecord
+	isReplacement := t.LoadRecord(key, &previous)
+	part := &schema.PartRecord{ID: record.Descriptor.ComputeID(), ModifiedAt: t.Counters.Time, Charge: schema.Charge{Lab: record.Descriptor.Writer, Bytes: record.DataLength}}
+	if err := t.checkQuota(part.Charge, []schema.Charge{previous.Charge}); err != nil {
+		return err
+	}
+	if err := t.RegisterSegment(&request.Part); err != nil {
+		return err
+	}
+	if isReplacement {
+		t.countPart(upload, &previous, -1)
+		t.retireSegments(reference.Bucket, reference.Key, previous.ID, 0)
+	}
+	t.countPart(upload, part, +1)
+	t.StoreRecord(key, part)
+	t.StoreRecord(schema.MakeUploadKey(schema.TableUpload, reference), upload)
+	t.Result.Time = part.ModifiedAt
+	return nil
+}
+
+func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
+	head, partsHash := &request.Head.Record, catalog.HashPartReferences(request.Parts)
+	completedKey := schema.MakeUploadKey(schema.TableCompletedUpload, &request.Upload)
+	var completed schema.UploadRecord
+	if t.LoadRecord(completedKey, &completed) && completed.Upload.Completion.PartsHash == partsHash {
+		t.Result.Version = &completed.Upload.Completion.Version
+		t.DeclareDead(head.Descriptor.ComputeID(), head.Placement)
+		return nil
+	}
+	bucket, upload, err := t.GetUnfinishedUpload(&request.Upload)
+	if err != nil {
+		return err
+	}
+	object := schema.NewObjectRecord(head)
+	object.PartList = upload.PartList
+	if request.RecordsWriteDuration {
+		object.WriteDuration = t.Counters.Time.ToTime().Sub(upload.Upload.CreatedAt.ToTime())
+	}
+	selected, unselected, err := t.SelectParts(object, request.Parts)
+	if err != nil {
+		return err
+	}
+	if err := t.checkPartsConfirmed(selected); err != nil {
+		return err
+	}
+	previous := t.findReplacedObject(bucket, request.Upload.Key, request.Condition)
+	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
+		return err
+	}
+	if err := t.RegisterSegment(&request.Head); err != nil {
+		return err
+	}
+	for _, number := range unselected {
+		var part schema.PartRecord
+		key := schema.MakeKey(schema.TablePart, upload.PartList, number)
+		t.RequireRecord(key, &part)
+		t.DeleteRecord(key)
+		t.retireSegments(bucket.Name, request.Upload.Key, part.ID, 0)
+	}
+	if catalog.HasPages(head.Descriptor, len(selected)) {
+		t.storePages(object, selected)
+	}
+	t.removeUpload(bucket, upload, 0)
+	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
+	upload.Upload.Completion = &catalog.Completion{Version: object.GetSummary(), PartsHash: partsHash}
+	upload.Upload.Completion.PartIDsHash = new(t.HashPartIDs(selected))
+	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
+	t.StoreRecord(completedKey, upload)
+	return nil
+}
+
+// checkPartsConfirmed defers a completion after a restore, whose lost history may have erased the shares of parts.
+func (t *Rules) checkPartsConfirmed(parts []catalog.PartSummary) error {
+	if !t.Cluster.WasRestored {
+		return nil
+	}
+	for _, part := range parts {
+		if t.IsUnconfirmed(t.RequireSegment(part.ID)) {
+			return t.DeferRequest(errcode.Unavailable,
+				"since its restore or recovery, the catalog has not found enough shares of part %d; try again later, or upload that part again", part.Number)
+		}
+	}
+	return nil
+}
+
+func (t *Rules) AbortUpload(reference *catalog.UploadReference) error {
+	bucket, upload, err := t.GetUnfinishedUpload(reference)
+	if err != nil {
+		return err
+	}
+	t.discardUpload(bucket, upload)
+	return nil
+}
+
+// ExpireUpload aborts an upload, or forgets that it completed, unless its ID has been reused since.
+func (t *Rules) ExpireUpload(reference *catalog.UploadReference, partList uint64) {
+	if bucket, upload, err := t.GetUnfinishedUpload(reference); err == nil && upload.PartList == partList {
+		t.discardUpload(bucket, upload)
+	}
+	var completed schema.UploadRecord
+	if key := schema.MakeUploadKey(schema.TableCompletedUpload, reference); t.LoadRecord(key, &completed) && completed.PartList == partList {
+		t.DeleteRecord(key)
+	}
+}
+
+func (t *Rules) discardUpload(bucket *schema.BucketRecord, upload *schema.UploadRecord) {
+	t.removeUpload(bucket, upload, upload.PartList)
+	t.AppendAudit(catalog.AuditAbortUpload, bucket.Name, upload.Upload.Key, hex.EncodeToString(upload.Upload.ID[:]))
+}
+
+// removeUpload removes an unfinished upload, and retires its metadata and the parts of retiredPartList.
+func (t *Rules) removeUpload(bucket *schema.BucketRecord, upload *schema.UploadRecord, retiredPartList uint64) {
+	t.DeleteRecord(schema.MakeUploadKey(schema.TableUpload, &upload.Upload.UploadReference))
+	t.countUpload(bucket, upload, -1)
+	t.retireSegments(bucket.Name, upload.Upload.Key, upload.Upload.Metadata.Descriptor.ComputeID(), retiredPartList)
+}

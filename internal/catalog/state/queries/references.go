@@ -1,0 +1,52 @@
+package queries
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+// ListSegmentReferences returns one page of a bucket's current versions, unfinished uploads and kept versions, with their segments.
+func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalog.ReferencesPage {
+	page, segmentCount := new(catalog.ReferencesPage), 0
+	// addReference reports whether the page has room for more.
+	addReference := func(key []byte, reference catalog.SegmentReference, first segment.ID, partList uint64) bool {
+		reference.Segments = []segment.ID{first}
+		if partList != 0 {
+			for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, partList, 0) {
+				reference.Segments = append(reference.Segments, part.ID)
+			}
+		}
+		page.References, segmentCount = append(page.References, reference), segmentCount+len(reference.Segments)
+		if len(page.References) == catalog.MaxListLimit || segmentCount >= catalog.MaxSegmentBatchSize {
+			page.NextCursor = schema.MakeNextKey(slices.Clone(key))
+		}
+		return page.NextCursor == nil
+	}
+	getStart := func(prefix []byte) []byte { return slices.MaxFunc([][]byte{prefix, request.Cursor}, bytes.Compare) }
+	prefix := schema.MakeBucketPrefix(schema.TableObject, request.Bucket)
+	for key, object := range ScanRecords[schema.ObjectRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
+		if !addReference(key, catalog.SegmentReference{Key: string(key[len(prefix):])}, object.Head, object.PartList) {
+			return page
+		}
+	}
+	prefix = schema.MakeBucketPrefix(schema.TableUpload, request.Bucket)
+	for key, record := range ScanRecords[schema.UploadRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
+		upload := &record.Upload
+		reference := catalog.SegmentReference{Key: upload.Key, Upload: &upload.ID}
+		if !addReference(key, reference, upload.Metadata.Descriptor.ComputeID(), record.PartList) {
+			return page
+		}
+	}
+	prefix = schema.MakeBucketPrefix(schema.TableHistory, request.Bucket)
+	for key, entry := range ScanRecords[schema.HistoryRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
+		reference := catalog.SegmentReference{Key: entry.Key, KeptVersion: new(entry.GetSummary().ID)}
+		if entry.Object != nil && !addReference(key, reference, entry.Object.Head, entry.Object.PartList) {
+			break
+		}
+	}
+	return page
+}

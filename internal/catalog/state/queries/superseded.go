@@ -1,0 +1,49 @@
+package queries
+
+import (
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// maxSupersededScanLength limits the tasks and parts that ListSupersededSegments reads.
+const maxSupersededScanLength = 1 << 17
+
+// ListSupersededSegments returns the segments whose death retireSegments has scheduled.
+func (v *View) ListSupersededSegments() *catalog.SupersededSegments {
+	result := &catalog.SupersededSegments{RemainingCounts: map[topology.PlacementID]map[int]int64{}}
+	for _, placement := range v.GetCluster().Map.Placements {
+		result.RemainingCounts[placement.ID] = v.GetPlacementTotals(placement.ID).SegmentCounts
+	}
+	// A purge schedules a second task for a segment that is already superseded.
+	isListed, scanLength := map[segment.ID]bool{}, 0
+	// addSegment reports whether the scan may continue.
+	addSegment := func(id segment.ID) bool {
+		if found := v.FindSegment(id); found != nil && !isListed[id] && result.RemainingCounts[found.Record.Placement] != nil {
+			isListed[id], result.Tags = true, append(result.Tags, catalog.GetTag(id))
+			result.RemainingCounts[found.Record.Placement][found.Record.Descriptor.Dimension]--
+		}
+		scanLength++
+		result.IsTruncated = scanLength == maxSupersededScanLength
+		return !result.IsTruncated
+	}
+	start := schema.MakeKey(schema.TableQueue)
+	if cursor := v.GetCounters().QueueCursor; cursor != nil {
+		start = cursor
+	}
+	for _, scheduled := range ScanRecords[schema.Task](v, start, schema.MakePrefixEnd(schema.MakeKey(schema.TableQueue))) {
+		if !addSegment(scheduled.Segment) {
+			break
+		}
+		if scheduled.Upload != nil || scheduled.PartList == 0 {
+			continue
+		}
+		for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, scheduled.PartList, 0) {
+			if !addSegment(part.ID) {
+				return result
+			}
+		}
+	}
+	return result
+}

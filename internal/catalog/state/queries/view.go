@@ -1,0 +1,115 @@
+// Package queries reads the catalog's records, for requests and for the rules of commands. It never writes to the database.
+package queries
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/codec"
+)
+
+// View reads one consistent state of the catalog. After a storage error its reads find nothing, and
+// Read discards whatever was computed from them.
+type View struct {
+	Reader pebble.Reader
+	Cache  *CounterCache // set only while a command is applied
+	Err    error
+	// SparseRange is set by a scan that stepped over more than MaxScannedRecordCount records. Such a scan
+	// is slow because of deleted records, and stays so until the range is compacted.
+	SparseRange *KeyRange
+}
+
+// KeyRange is the database keys from Start to End, inclusive.
+type KeyRange struct{ Start, End []byte }
+
+// MaxScannedRecordCount is several times the records that the largest page or version has.
+const MaxScannedRecordCount = 3 * catalog.MaxPartCount
+
+// Read runs query on the state that reader holds.
+func Read[Value any](reader pebble.Reader, query func(*View) (*Value, error)) (*Value, error) {
+	view := &View{Reader: reader}
+	value, err := query(view)
+	if view.Err != nil {
+		return nil, view.Err
+	}
+	return value, err
+}
+
+// RecordError keeps the first error, and reports whether there has been none. It drops the error's
+// code, because a damaged record is not the caller's fault.
+func (v *View) RecordError(key []byte, err error) bool {
+	if err != nil && v.Err == nil {
+		v.Err = fmt.Errorf("catalog table %q: %s", key[0], err.Error())
+	}
+	return v.Err == nil
+}
+
+// LoadRecord decodes the value of key into record, and reports whether the key exists.
+func (v *View) LoadRecord(key []byte, record any) bool {
+	if cached := v.Cache.findRecord(key); cached != nil {
+		return cached.value != nil && v.RecordError(key, codec.Unmarshal(cached.value, record))
+	}
+	value, closer, err := v.Reader.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) || !v.RecordError(key, err) {
+		return false
+	}
+	defer closer.Close()
+	return v.RecordError(key, codec.Unmarshal(value, record))
+}
+
+// RequireRecord is LoadRecord for a key that another record refers to.
+func (v *View) RequireRecord(key []byte, record any) {
+	if !v.LoadRecord(key, record) {
+		v.RecordError(key, fmt.Errorf("the referenced key %x is missing", key))
+	}
+}
+
+// useIterator calls use with an iterator over [lower, upper), unless that range is empty.
+func (v *View) useIterator(lower, upper []byte, use func(*pebble.Iterator)) {
+	if string(lower) >= string(upper) {
+		return
+	}
+	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if v.RecordError(lower, err) {
+		use(iterator)
+		if iterator.Stats().InternalStats.PointCount > MaxScannedRecordCount {
+			v.SparseRange = &KeyRange{Start: lower, End: upper}
+			if iterator.Valid() {
+				v.SparseRange.End = schema.MakeNextKey(iterator.Key())
+			}
+		}
+		v.RecordError(lower, iterator.Close())
+	}
+}
+
+// ScanRecords yields the records with keys in [lower, upper). A key is valid until the next one.
+func ScanRecords[Record any](v *View, lower, upper []byte) iter.Seq2[[]byte, *Record] {
+	return func(yield func([]byte, *Record) bool) {
+		v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
+			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+				record := new(Record)
+				if !v.RecordError(lower, codec.Unmarshal(iterator.Value(), record)) || !yield(iterator.Key(), record) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// ScanAfter yields the records under prefix whose key ends in an integer above after.
+func ScanAfter[Record any](v *View, table byte, prefix, after uint64) iter.Seq2[[]byte, *Record] {
+	return ScanRecords[Record](v, schema.MakeNextKey(schema.MakeKey(table, prefix, after)), schema.MakePrefixEnd(schema.MakeKey(table, prefix)))
+}
+
+// clampLimit returns limit, or maximum if limit is not between 1 and maximum.
+func clampLimit(limit, maximum int) int {
+	if limit <= 0 {
+		return maximum
+	}
+	return min(limit, maximum)
+}

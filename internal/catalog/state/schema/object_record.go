@@ -1,0 +1,88 @@
+package schema
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+// ObjectRecord is a version of a key. Its size does not depend on the number of parts.
+type ObjectRecord struct {
+	objectFields
+	// IsVersioned is false for the null version.
+	IsVersioned bool
+	// RestoredAt holds the times of undeletes before format 3.
+	RestoredAt []catalog.Timestamp
+	// Aliases holds the sequences of the version's aliases, oldest first. Some may have expired.
+	Aliases []uint64
+	// WriteDuration and HasAmbiguousDate are those of catalog.VersionSummary.
+	WriteDuration    time.Duration
+	HasAmbiguousDate bool
+	// ChangedAt is the position at which the version last became current, or 0 before format 5.
+	ChangedAt catalog.Position
+	History   catalog.KeyHistory
+	// PendingMoveCount counts the copies with catalog.Condition.MayStartMove for which no delete has been refused yet.
+	PendingMoveCount int
+}
+
+// objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
+type objectFields struct {
+	_          struct{} `cbor:",toarray"`
+	Head       segment.ID
+	Size       int64
+	ModifiedAt catalog.Timestamp
+	PartCount  int
+	PartList   uint64 // 0 if there are no parts
+	// Charges starts with the lab that the version counts for.
+	Charges []Charge
+}
+
+// versionedObject is the stored form of every other version.
+type versionedObject struct {
+	Fields           *objectFields       `cbor:"1,keyasint"`
+	RestoredAt       []catalog.Timestamp `cbor:"2,keyasint,omitempty"`
+	Aliases          []uint64            `cbor:"3,keyasint,omitempty"`
+	WriteDuration    time.Duration       `cbor:"4,keyasint,omitempty"`
+	IsNull           bool                `cbor:"5,keyasint,omitempty"`
+	HasAmbiguousDate bool                `cbor:"6,keyasint,omitempty"`
+	ChangedAt        catalog.Position    `cbor:"7,keyasint,omitempty"`
+	PendingMoveCount int                 `cbor:"8,keyasint,omitempty"`
+	catalog.KeyHistory
+}
+
+func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
+	charges := []Charge{{Lab: head.Descriptor.Writer, Bytes: head.DataLength}}
+	return &ObjectRecord{objectFields: objectFields{Head: head.Descriptor.ComputeID(), Size: head.DataLength, Charges: charges}}
+}
+
+func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
+	return catalog.VersionSummary{
+		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
+		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History,
+	}
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 {
+		return codec.Marshal(&r.objectFields), nil
+	}
+	return codec.Marshal(versionedObject{
+		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History,
+	}), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
+	const majorTypeShift, majorTypeMap = 5, 5
+	if r.IsVersioned = data[0]>>majorTypeShift == majorTypeMap; !r.IsVersioned {
+		return codec.Unmarshal(data, &r.objectFields)
+	}
+	stored := versionedObject{Fields: &r.objectFields}
+	err := codec.Unmarshal(data, &stored)
+	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
+	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
+	return err
+}

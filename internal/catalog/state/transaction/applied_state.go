@@ -1,0 +1,18 @@
+package transaction
+
+import (
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// AppliedState is the part of the state that stays in memory between commands.
+type AppliedState struct {
+	// Cluster is nil before the first Initialization. A command that changes it replaces it.
+	Cluster         *schema.ClusterRecord
+	Config          *topology.Config
+	SignedConfig    []byte
+	Counters        schema.Counters
+	CachedCounters  queries.CounterCache
+	HasClockReading bool
+}
