@@ -106,6 +106,7 @@ type Conditions struct {
 	// IfNotPurged requires that neither the key nor a prefix of it was purged, or that the key has been written since.
 	IfNotPurged bool
 	// IgnoresPurgesUntil, unless zero, exempts the purges up to that time from IfNotPurged. It has no effect before catalog format 5.
+	// A time in the future is ErrInvalid.
 	IgnoresPurgesUntil time.Time
 	// MayStartMove marks a copy of the key onto itself whose sender may delete its source next; see Deletion.MayEndMove.
 	MayStartMove bool

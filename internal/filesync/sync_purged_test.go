@@ -86,6 +86,33 @@ func TestIgnoredPurgesExcludeLaterPurges(t *testing.T) {
 	})
 }
 
+func TestPutRefusesToIgnoreFuturePurges(t *testing.T) {
+	runSyncCases(t, func(t *testing.T) {
+		conditions := coset.Conditions{IfNotPurged: true, IgnoresPurgesUntil: time.Now().Add(time.Hour)}
+		_, err := clitest.OpenClient(t).Put(t.Context(), "genomes", "run/p17", strings.NewReader(""), coset.PutOptions{Conditions: conditions})
+		require.ErrorIs(t, err, coset.ErrInvalid)
+	})
+}
+
+func TestPurgeInAbsentBucketCoversNewBucket(t *testing.T) {
+	runSyncCases(t, func(t *testing.T) {
+		// After its retention, a deleted bucket leaves the same records as one that never existed.
+		for _, path := range []string{"run/p17/reads", "run/p18", "run/p19", "run/p20"} {
+			clitest.WriteFile(t, path, "ACGT", time.Unix(1, 0))
+		}
+		clitest.RunWithInput(t, base.ExitNotFound, "", "rm", "-r", "--purge", "cohort/run/p17")
+		clitest.RunWithInput(t, base.ExitNotFound, "", "rm", "--purge", "cohort/run/p18")
+		clitest.WriteFile(t, "keys", "cohort/run/p19\n", time.Unix(1, 0))
+		clitest.RunWithInput(t, base.ExitNotFound, "", "rm", "--purge", "--keys-from", "keys")
+		clitest.RunSuccessfully(t, "bucket", "create", "cohort")
+		stdout, _ := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "cohort/run")
+		require.Equal(t, "upload cohort/run/p20\n", stdout)
+		clitest.PutText(t, "ACGT", "cohort/run/p18")
+		_, stderr := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "cohort/run")
+		require.NotContains(t, stderr, "p18")
+	})
+}
+
 func TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys(t *testing.T) {
 	clitest.RunOnClusterWith(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
 		t.Chdir(t.TempDir())

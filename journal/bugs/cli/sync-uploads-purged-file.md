@@ -25,6 +25,11 @@ the prefix's tombstone refuses every key under it that has had no version since.
 **The limit.** A tester (a model) found that `--ignore-purges-until` took an age or a future date. With `3s`, an unchanged scheduled job uploaded a patient who was purged
 after its first run: the rejected flag of the table. It now takes only a fixed time in the past (`TestIgnoredPurgesExcludeLaterPurges`). Clamping a future time to the
 current one was rejected, because each run would clamp anew. A job that ignores the refusal works again once its date has passed; `sync` keeps no state that could detect that.
+The catalog refuses a limit that is after its own clock, for the library and for a client with a fast clock (`TestPutRefusesToIgnoreFuturePurges`).
+
+**Deleted buckets.** The same tester purged a prefix of a deleted bucket after the retention. The catalog answered that the bucket does not exist and stored nothing, so `sync` filled a new
+bucket of that name. It cannot tell such a bucket from one that never existed, so from format 5 on a purge in any absent bucket stores its tombstone and marker. The exit code is still 3
+(`TestPurgeInAbsentBucketCoversNewBucket`). The write grant suffices, as it would in the new bucket; requiring the admin grant would have left a lab's own purge unrecorded.
 
 A key that was written and deleted after the purge is refused again once its tombstone has expired. That is the safe side.
 

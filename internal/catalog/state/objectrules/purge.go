@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // PurgeTables are the tables that refer to a key, in the order in which a purge visits them.
@@ -25,7 +26,10 @@ type purgeStep struct {
 
 func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	bucket, err := t.GetPurgeableBucket(request.Bucket, t.Request.IsBucketAdministrator)
-	if err != nil {
+	if errcode.GetCode(err) == errcode.BucketNotFound && t.HasFormat5() {
+		// The tombstone must cover a later bucket of that name. ListPurged reports that the bucket is absent.
+		bucket = &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Bucket}, IsDeleted: true}
+	} else if err != nil {
 		return err
 	}
 	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
