@@ -36,3 +36,8 @@ Clusters of all four releases, and one with an unended upgrade, were migrated, w
 Twice the conversion refused an unapplied entry, and its advice worked. Every key was right, and each migrated backup restored.
 
 Not tested: `--fenced`, `--lost`, suspended machines, faults during a joint record, and loss of unsynced writes.
+
+## Outcome
+
+The three scripts about the arbiters pass. Once a lease has ended, a restarted server may be left out of the count until a leader has confirmed it. The first record names only installed groups.
+A dead group leaves the arbiters once it is rebuilt, and cannot be removed before. [The decision](../decisions/arbiter-groups.md#what-the-review-found) has the reasons and the remaining limits.

@@ -255,6 +255,7 @@ func TestRestoreReplacesAnUnseenRecoveryAndYieldsToALaterOne(t *testing.T) {
 		var backupFile, restoreFile bytes.Buffer
 		_, err := backup.Write(t.Context(), cluster.Session, &backupFile, time.Minute)
 		require.NoError(t, err)
+		time.Sleep(confirmationDuration) // 43 servers give a new lease only if they are confirmed.
 		cluster.Kill("g03", "g04", "g02s13", "g02s14")
 		recoverWithoutLineageQuorum(t, cluster.Session)
 		waitForAllVoters(t, cluster)
