@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -145,9 +146,13 @@ func TestReleaseKeepsSharesThatAreNotYetLocated(t *testing.T) {
 	}
 	runFixture(t, func(f *fixture) {
 		f.drainGroups(0, 1)
-		// Without g05 and g06 no object is readable, and without zone 2 no placement satisfies the write rule.
-		// g02s00 completes the 61 of 105 servers that a restore needs.
-		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), "g00", "g01", "z3", "z4", "g02s00")
+		// The drained groups are no arbiters, so the restore needs 46 of the other 75 servers. These 46 have rank 44, so no object is
+		// readable. They leave servers of both g05 and g06 unasked, and without zone 2 no placement satisfies the write rule.
+		targets := []string{"g00", "g01", "z3", "z4", "g02s00", "g05s07"}
+		for slot := range 7 {
+			targets = append(targets, fmt.Sprintf("g05s%02d", slot), fmt.Sprintf("g06s%02d", slot))
+		}
+		f.restoreCatalog(f.NewLab(clustertest.LabOptions{}), targets...)
 		unreadable := f.listUnreadableKeys()
 		require.Len(f.t, unreadable, len(f.objects))
 		require.NotContains(f.t, slices.Collect(maps.Values(unreadable)), true, "a key whose servers are down counts as lost")

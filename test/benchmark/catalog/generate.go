@@ -99,7 +99,7 @@ func (c *cluster) writeEntries(ctx context.Context, database *pebble.DB, config 
 	if err != nil {
 		return err
 	}
-	counters, err := readRecord[catalogCounters](batch, []byte("N"))
+	counters, err := readRecord[schema.Counters](batch, []byte("N"))
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 )
 
@@ -48,16 +48,11 @@ func (o *syntheticObject) countRecords(table int) int {
 
 func (o *syntheticObject) getSize() int64 { return int64(o.partCount+1) * o.head.DataLength }
 
-// catalogCounters is the record N.
-type catalogCounters struct {
-	Clock         time.Duration     `cbor:"1,keyasint"`
-	Time          catalog.Timestamp `cbor:"2,keyasint"`
-	Sequence      uint64            `cbor:"3,keyasint"`
-	AuditSequence uint64            `cbor:"4,keyasint"`
-	QueueCursor   []byte            `cbor:"5,keyasint"`
-	Totals        catalog.Totals    `cbor:"6,keyasint"`
-
-	MaxCreationTime catalog.Timestamp `cbor:"25,keyasint,omitempty"`
+// nullVersion is a record of the table o, for a key that has had no other version.
+type nullVersion struct {
+	Fields    []any            `cbor:"1,keyasint"`
+	IsNull    bool             `cbor:"5,keyasint"`
+	ChangedAt catalog.Position `cbor:"7,keyasint"`
 }
 
 // bucketCounters is a record of the table b.
@@ -76,7 +71,7 @@ func makeNumberKey(table string, numbers ...uint64) []byte {
 
 // makeRecord returns the key and the value of the object's record at position in table. The parts precede the head. The
 // sequences continue from counters.
-func (o *syntheticObject) makeRecord(counters *catalogCounters, table, position int) (key []byte, record any) {
+func (o *syntheticObject) makeRecord(counters *schema.Counters, table, position int) (key []byte, record any) {
 	stored, headSequence := o.head, counters.Sequence+o.number*uint64(o.partCount+1)
 	if position < o.partCount && table != objectTable && table != auditTable {
 		stored.PartNumber, stored.Upload = position+1, o.head.Descriptor.Nonce
@@ -87,7 +82,8 @@ func (o *syntheticObject) makeRecord(counters *catalogCounters, table, position 
 	switch table {
 	case objectTable:
 		charges := []any{[]any{descriptor.Writer, o.getSize()}}
-		return []byte("o" + descriptor.Bucket + "\x00" + o.key), []any{id, o.getSize(), counters.Time, o.partCount, partList, charges}
+		fields := []any{id, o.getSize(), counters.Time, o.partCount, partList, charges}
+		return []byte("o" + descriptor.Bucket + "\x00" + o.key), &nullVersion{fields, true, counters.Position + catalog.Position(o.number)}
 	case segmentTable:
 		return append([]byte("s"), id[:]...), []any{stored, sequence, o.shareLength, 0}
 	case indexTable:
@@ -130,9 +126,10 @@ func countObjects(batch *pebble.Batch, last *syntheticObject) error {
 	descriptor, objectCount := last.head.Descriptor, int64(last.number)
 	logicalBytes, segmentCount, lastSequence := objectCount*last.getSize(), objectCount*int64(last.partCount+1), uint64(0)
 	return cmp.Or(
-		updateRecord(batch, []byte("N"), func(counters *catalogCounters) {
+		updateRecord(batch, []byte("N"), func(counters *schema.Counters) {
 			counters.Sequence += uint64(segmentCount)
 			counters.AuditSequence += last.number
+			counters.Position += catalog.Position(last.number)
 			counters.MaxCreationTime = counters.Time
 			counters.Totals.ObjectCount, counters.Totals.LogicalBytes, lastSequence = objectCount, logicalBytes, counters.Sequence
 		}),

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -39,7 +40,7 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 	machine, err := initializeCatalog(committed, config, signedConfig, now)
 	require.NoError(t, err)
 	require.NoError(t, synthetic.Apply(committed, nil))
-	counters, err := readRecord[catalogCounters](synthetic, []byte("N"))
+	counters, err := readRecord[schema.Counters](synthetic, []byte("N"))
 	require.NoError(t, err)
 
 	clusterMap, peer := machine.GetSummary().Map, identity.NewClientPeer("admin", identity.Grants{identity.AllBuckets: identity.Admin})
