@@ -58,6 +58,8 @@
 - [A restored CA directory could admit a revoked lab again](certificates/restored-ca-readmits-revoked-lab.md)
 - [The end of a CA rotation denied a valid lab](certificates/resumed-session-after-rotation.md)
 - [A revoked key was certified again](certificates/revoked-key-certified-again.md)
+- [A temporary grant that ended during `set-grants` became permanent](certificates/timed-grant-becomes-permanent.md)
+- [A wider temporary grant removed a narrower one that ended later](certificates/timed-grant-shortens-another.md)
 - [`update-ca` replaced a certificate from its arguments by an older one](certificates/update-ca-adopts-older-certificate.md)
 - [`update-ca` kept a replaced key](certificates/update-ca-keeps-replaced-key.md)
 - [`update-ca` preferred a revoked certificate to the published one](certificates/update-ca-keeps-revoked-record.md)

@@ -9,6 +9,7 @@
 - [Review of late writes and pinned ranges](gateway-rules-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)
 - [A second proof of repair with lanes](lanes-proof.md)
+- [Check of the main job, grants, purges and audit records](local-fixes-check.md)
 - [Check of the comparison of moved shares](move-check.md)
 - [What separate machines showed](multi-site.md)
 - [Check of the design of the new formats](new-formats-check.md)
@@ -20,5 +21,6 @@
 - [Check of the key relays](relay-check.md)
 - [A second proof of share renewal](renewal-proof.md)
 - [The gateway against ceph/s3-tests](s3-tests.md)
+- [Review of the tests and promises changed between 790e806 and ea30a13](test-review-2.md)
 - [Review of changed tests](test-review.md)
 - [Review of the upgrade, the migration and the arbiters](upgrade-and-arbiters-check.md)

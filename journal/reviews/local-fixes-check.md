@@ -26,3 +26,7 @@ The command line and boto3 made 2,507 acknowledged writes and 8,165 reads, also 
 ## Not covered
 
 Grace periods and moves, which need a sixth group; the end of a 24-hour budget; unsynced writes; blocked disks; `replace-server`; secrecy; files above 60 MB.
+
+## Outcome
+
+The finds in `sync`, the purge and `set-grants` are fixed, each with a test. A read by version ID still has its audit record on only 2 voters at first; the known issues list it.
