@@ -31,3 +31,10 @@ The lookup no longer runs on the connection's read loop. With real processes at 
 The machine was shared, with a load average above 240, so its latencies say nothing: their p50 ranged from 18 ms to 5.6 s. No hard disk was measured.
 
 A voter whose disk blocks answers once the record is committed. One whose write fails answers from memory, because a cluster with full disks must serve reads.
+
+## Cost on quiet machines
+
+Three alternating runs against 0.4.0, [in the manual](../../docs/benchmarks.md#hard-disks), show a real cost. Concurrent 4 KB reads run at 0.82 of the earlier rate. On modelled hard disks the p99 of cold ranges rose from 61 to 110 ms,
+and their flushes 2.7 times. The runs compare whole releases, so other changes may contribute. Voters whose logs do not wait behind their share disks would remove most of the latter; that is untested.
+
+A second effect was found by reading. A client calls a voter near if its calls take under 7 ms, which now includes the sync. On hard disks no voter is then near, and the client no longer asks its own site first.

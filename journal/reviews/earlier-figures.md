@@ -90,3 +90,52 @@ On a loaded machine, the signed rows of format 2 doubled the time to decode 8 Mi
 
 - The figure of 266 CPU-seconds per GB for one server is from a rebuild of only 38 MB on a busy machine, and includes the idle servers' CPU time.
 - The benchmark touches and frees memory before each large transfer, because a virtual machine's first use of a page made the same write take up to four times as long.
+
+## The CLI and the library beside MinIO
+
+These were measured on release 0.1.0 or 0.2.0, with [the manual's method](../../docs/benchmarks.md#coset-and-minio).
+
+### Large files with the CLI and the library
+
+Suites `large-disk` and `medium-tmpfs`. MinIO's figure is that of its best parallelism, for throughput and for CPU time separately. The CLI's file is on tmpfs, and its
+time includes the start of the process.
+
+| Work, MB/s | Coset | MinIO | Ratio | CPU-seconds per GB: Coset; MinIO |
+|---|---|---|---|---|
+| 1 GB, CLI, disk, write, without an MD5 | 1,121 (1,015 to 1,200) | 1,086 (913 to 1,215) | 1.0 | 12.7; 13.1 |
+| The same, read | 1,617 (1,520 to 1,622) | 1,073 (1,022 to 1,120) | 1.5 | 7.6; 8.1 |
+| The same, read with an empty page cache | 1,223 (1,174 to 1,223) | 1,098 (942 to 1,104) | 1.1 | 8.2; 8.5 |
+| 50 MB, library, tmpfs, write | 2,036 (1,794 to 2,106) | 745 (727 to 751) | 2.7 | 11.2; 12.5 |
+| The same, read | 2,813 (2,133 to 2,852) | 1,596 (1,549 to 1,675) | 1.8 | 7.1; 6.5 |
+| 50 MB, 8 clients, tmpfs, write | 2,957 (2,906 to 3,066) | 1,551 (1,544 to 1,625) | 1.9 | 10.3; 13.7 |
+| The same, read | 4,370 (3,979 to 4,678) | 3,716 (3,691 to 3,722) | 1.2 | 6.8; 6.1 |
+
+- `coset put` also computes an MD5, which limits one file: 1 GB to a local cluster on tmpfs takes 2.16 s (2.14 to 2.22; three runs of `time coset put` on 32 AMD EPYC cores).
+- Without it, the write of 1 GB is limited by the disk: it stores 1.79 times its size, and 8 direct streams took 2,042 MB/s (1,742 to 2,414). Eight clients are limited by CPU, at 30 of the 32 cores.
+- Coset's servers read through the page cache and MinIO's do not, so only the row with an empty page cache compares their disk reads.
+
+### Small files
+
+Suites `small-disk` and `gateway-small-disk`, each with its own runs of MinIO. One client reads or durably overwrites 2,000 uniformly chosen keys, in a closed loop of 2 s.
+Many independent clients cost more per operation, because their requests cannot share packets.
+
+| Work | Library | MinIO | Ratio | Gateway | MinIO | Ratio |
+|---|---|---|---|---|---|---|
+| 4 KB, 256 concurrent, writes/s | 4,019 (3,888 to 4,364) | 61 (55 to 83) | 66 | 3,411 (3,308 to 3,502) | 73 (73 to 74) | 47 |
+| The same, reads/s | 15,164 (14,341 to 15,813) | 2,795 (2,793 to 2,823) | 5.4 | 10,426 (9,595 to 11,682) | 2,833 (2,554 to 2,840) | 3.7 |
+| 64 KB, 256 concurrent, writes/s | 3,844 (3,524 to 3,934) | 58 (41 to 62) | 67 | 3,518 (3,178 to 3,649) | 56 (38 to 70) | 63 |
+| The same, reads/s | 8,594 (8,277 to 9,975) | 1,808 (1,651 to 1,857) | 4.8 | 7,119 (6,198 to 7,656) | 1,874 (1,640 to 1,934) | 3.8 |
+| 4 KB, one at a time, median write, ms | 6.9 (6.9 to 7.2) | 13.8 (13.7 to 14.0) | 2.0 | 8.6 (8.3 to 8.7) | 15.1 (15.0 to 15.7) | 1.8 |
+| The same, read, ms | 1.8 (1.7 to 2.0) | 4.1 (4.1 to 4.4) | 2.3 | 2.9 (2.7 to 2.9) | 4.5 (4.3 to 4.5) | 1.6 |
+
+- MinIO is unusually slow at these concurrent overwrites. Another program measured 324 writes/s for it at 4 KB, which would make the ratios 12 and 11.
+- With the library, a 4 KB read costs 1.8 ms of CPU time and a write 6.0 ms. `coset get` of 4 KB from a new process takes 40 ms (34 to 45 in 15 runs).
+
+### Reads with servers down
+
+Suite `degraded-tmpfs`, with the library.
+
+| Work | A group plus 2 servers down | All servers up | Ratio |
+|---|---|---|---|
+| 50 MB, 8 clients, MB/s | 4,530 (4,087 to 4,803) | 5,331 (4,897 to 5,457) | 0.85 |
+| 4 KB, 256 concurrent, reads/s | 13,909 (13,742 to 14,188) | 15,358 (15,121 to 15,365) | 0.91 |
