@@ -41,3 +41,8 @@ Not tested: `--fenced`, `--lost`, suspended machines, faults during a joint reco
 
 The three scripts about the arbiters pass. Once a lease has ended, a restarted server may be left out of the count until a leader has confirmed it. The first record names only installed groups.
 A dead group leaves the arbiters once it is rebuilt, and cannot be removed before. [The decision](../decisions/arbiter-groups.md#what-the-review-found) has the reasons and the remaining limits.
+
+## Second test, after the fixes
+
+Another model ran the three scripts, which pass, and 13,874 operations on 192 keys under kills, wipes, rolling restarts, partitions and a group's rolled-back disks. Every key was linearizable.
+It found one cost of the fix: with only 43 servers up, a lease that ends while 14 of one group restart does not return until more servers run. The known issues list that.

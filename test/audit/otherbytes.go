@@ -133,7 +133,12 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment, 
 		if err := cbor.Unmarshal(m.header, &header); err != nil {
 			return nil, fmt.Errorf("header of method %#x: %w", m.method, err)
 		}
-		visitOpaqueValues(header, func(value string) { values[value] = fmt.Sprintf("method %#x", m.method) })
+		waitDuration := findWaitDuration(m)
+		visitOpaqueValues(header, func(value string) {
+			if value != waitDuration {
+				values[value] = fmt.Sprintf("method %#x", m.method)
+			}
+		})
 	}
 	for _, s := range segments {
 		tag := catalog.GetTag(s.id)
@@ -154,6 +159,19 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment, 
 		}
 	}
 	return values, err
+}
+
+// findWaitDuration returns the opaque value of the throttle's wait in a repair's outcome, or "". On a busy machine its nanoseconds
+// exceed 32 bits. Only the distinguisher covers a wait of under a minute.
+func findWaitDuration(m message) string {
+	if !m.isResponse || m.method != repair.RunEndpoint.Method && m.method != repair.CheckEndpoint.Method {
+		return ""
+	}
+	outcome, err := repair.RunEndpoint.DecodeResponse(m.header)
+	if err != nil || outcome.Wait == nil || outcome.Wait.Duration < 0 || outcome.Wait.Duration >= time.Minute {
+		return ""
+	}
+	return string(binary.LittleEndian.AppendUint64(nil, uint64(outcome.Wait.Duration)))
 }
 
 func visitOpaqueValues(value any, visit func(string)) {

@@ -218,6 +218,9 @@ func TestRepairOntoFullDiskSendsLessThanOneRebuild(t *testing.T) {
 		f.Wipe(target)
 		f.Start(target)
 		f.SetFreeBytes(spaceFixtureReserve+50_000, target)
+		f.WaitUntil(5*time.Second, "the target has measured its free space", func() bool {
+			return f.GetServer(others[len(others)-1]).Store.GetMonitor().GetSpace().FreeBytes <= spaceFixtureReserve+50_000
+		})
 		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
 		time.Sleep(20 * time.Second)
 		initialBytes := f.FetchReport().Repair.SentBytes

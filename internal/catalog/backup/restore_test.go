@@ -60,7 +60,7 @@ func (f *fixture) setGroups(groups []topology.Group) {
 	time.Sleep(3 * time.Second)
 }
 
-// drainGroups returns when the groups hold no placement, voter or share.
+// drainGroups returns when the groups hold no placement, voter or share and are no arbiters, as coset admin drain does.
 func (f *fixture) drainGroups(groups ...topology.GroupID) {
 	for _, group := range groups {
 		require.NoError(f.t, f.Session.Catalog.SetGroupState(f.t.Context(), group, topology.GroupDraining))
@@ -68,7 +68,7 @@ func (f *fixture) drainGroups(groups ...topology.GroupID) {
 	f.WaitUntil(5*time.Minute, "the groups are empty", func() bool {
 		clusterMap, err := f.Session.Catalog.RefreshMap(f.t.Context())
 		return err == nil && !slices.ContainsFunc(groups, func(group topology.GroupID) bool {
-			return f.GetServer(topology.ServerID{Group: group, Slot: 3}).Store.GetUsage().ShareCount > 0 ||
+			return f.GetServer(topology.ServerID{Group: group, Slot: 3}).Store.GetUsage().ShareCount > 0 || clusterMap.Arbiters.HasGroup(group) ||
 				slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.HasGroup(group) }) ||
 				slices.ContainsFunc(clusterMap.Voters, func(voter topology.ServerID) bool { return voter.Group == group })
 		})
