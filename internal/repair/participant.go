@@ -192,6 +192,8 @@ func (p *Participant) reportOutcome(ctx context.Context, a *attempt, outcome *Ou
 		return &Outcome{Culprit: &failure.server, Code: errcode.GetCode(failure.cause), Failure: failure.Error()}, nil
 	}
 	if wait := a.pacer.waits.getLongest(); err == nil && wait.Duration > 0 {
+		// Whole milliseconds let the secrecy audit tell a long wait from a hash.
+		wait.Duration = (wait.Duration + time.Millisecond - 1).Truncate(time.Millisecond)
 		outcome.Wait = &wait
 	}
 	return outcome, err

@@ -162,13 +162,14 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment, 
 }
 
 // findWaitDuration returns the opaque value of the throttle's wait in a repair's outcome, or "". On a busy machine its nanoseconds
-// exceed 32 bits. Only the distinguisher covers a wait of under a minute.
+// exceed 32 bits, but whole milliseconds below a minute hold only 16, which is less than any small integer can.
 func findWaitDuration(m message) string {
 	if !m.isResponse || m.method != repair.RunEndpoint.Method && m.method != repair.CheckEndpoint.Method {
 		return ""
 	}
 	outcome, err := repair.RunEndpoint.DecodeResponse(m.header)
-	if err != nil || outcome.Wait == nil || outcome.Wait.Duration < 0 || outcome.Wait.Duration >= time.Minute {
+	if err != nil || outcome.Wait == nil || outcome.Wait.Duration < 0 || outcome.Wait.Duration >= time.Minute ||
+		outcome.Wait.Duration%time.Millisecond != 0 {
 		return ""
 	}
 	return string(binary.LittleEndian.AppendUint64(nil, uint64(outcome.Wait.Duration)))
