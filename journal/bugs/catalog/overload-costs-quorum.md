@@ -26,3 +26,6 @@ did not even finish its start in 3 of 4 runs, and that of dea6961 did in all 4.
 **What remains.** The two tests run in real time and need a minute of CPU or more under the race detector on that machine, so they fail when they get one core or less. With half a core they fail at dea6961 too. They were not changed.
 
 **Tests.** `TestFollowersDoNotDialEveryServerForTheirFirstLease`. `TestFollowerRenewsTheLeaseWhileTheLeaderReachesOnlyVoters` guards the fallback.
+
+**Seen again** when CI ran the race detector beside all other tests, which took 19 minutes. A put of `TestHealthyCluster/memory_limit` timed out because the catalog did not answer, at a load
+average of up to 150 on 32 cores. CPU starvation is the likely cause, and is not confirmed. CI runs the two stages in sequence again.
