@@ -3,6 +3,7 @@ package segment
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/sha256"
 	"encoding/binary"
 	"sync"
@@ -16,6 +17,8 @@ type segmentContext struct {
 	rowFormat
 	id             ID
 	additionalData [sha256.Size]byte
+	// salt is that of the piece, if isPiece is set.
+	salt Salt
 }
 
 func newSegmentContext(code *mrlrc.Code, descriptor Descriptor, binding Binding) (segmentContext, error) {
@@ -24,7 +27,7 @@ func newSegmentContext(code *mrlrc.Code, descriptor Descriptor, binding Binding)
 			descriptor.Dimension, code.GetDimension())
 	}
 	id := descriptor.ComputeID()
-	return segmentContext{rowFormat{code, descriptor.IsSigned}, id, binding.computeDigest(id)}, nil
+	return segmentContext{rowFormat: newRowFormat(code, descriptor), id: id, additionalData: binding.ComputeDigest(id)}, nil
 }
 
 // checkShareCount returns an error unless shares has one entry per share index.
@@ -35,7 +38,13 @@ func (c *segmentContext) checkShareCount(shares [][]byte) error {
 	return nil
 }
 
-func newCipher(key []byte) (cipher.AEAD, error) {
+// newCipher returns the cipher of the rows, given the segment key.
+func (c *segmentContext) newCipher(key []byte) (_ cipher.AEAD, err error) {
+	if c.isPiece {
+		if key, err = hkdf.Key(sha256.New, key, c.salt[:], "coset piece key v1", keySize); err != nil {
+			return nil, err
+		}
+	}
 	block, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
@@ -43,7 +52,7 @@ func newCipher(key []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-// payloadRow is one row of a payload.
+// payloadRow is one row of a payload. Its index counts from the start of the share.
 type payloadRow struct {
 	index     int64
 	isFinal   bool

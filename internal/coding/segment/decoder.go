@@ -16,13 +16,16 @@ import (
 type Decoder struct {
 	segmentContext
 	descriptor Descriptor
-	layout     Layout
+	// bindingDigest is that of the segment, also in the decoder of a piece.
+	bindingDigest BindingDigest
+	layout        Layout
 	// key is replaced when RecoverRows finds that it came from wrong key blocks.
 	key           atomic.Pointer[segmentKey]
 	verifiedRoots rootCache
 }
 
 type segmentKey struct {
+	bytes  [keySize]byte
 	cipher cipher.AEAD
 	// isAuthenticated is set once a chunk has authenticated under the key.
 	isAuthenticated atomic.Bool
@@ -38,13 +41,20 @@ func NewDecoder(code *mrlrc.Code, descriptor Descriptor, binding Binding, payloa
 	if err != nil {
 		return nil, err
 	}
+	if descriptor.IsExtent {
+		return nil, errcode.New(errcode.Invalid, "segment %s is an extent, which is decoded by pieces", context.id)
+	}
+	return newDecoder(context, descriptor, context.additionalData, payloadLength, keyBlocks)
+}
+
+func newDecoder(context segmentContext, descriptor Descriptor, digest BindingDigest, payloadLength int64, keyBlocks [][]byte) (*Decoder, error) {
 	if payloadLength < 0 || payloadLength > MaxPayloadLength {
 		return nil, errcode.New(errcode.Invalid, "payload length is %d, expected 0 to %d", payloadLength, int64(MaxPayloadLength))
 	}
 	if err := context.checkShareCount(keyBlocks); err != nil {
 		return nil, err
 	}
-	decoder := &Decoder{segmentContext: context, descriptor: descriptor, layout: NewLayout(code, descriptor, payloadLength)}
+	decoder := &Decoder{segmentContext: context, descriptor: descriptor, bindingDigest: digest, layout: Layout{context.rowFormat, payloadLength}}
 	key, err := decoder.decodeKey(keyBlocks, findPresentShares(keyBlocks, KeyBlockSize))
 	if err != nil {
 		return nil, err
@@ -82,10 +92,10 @@ func (d *Decoder) decodeKey(keyBlocks [][]byte, available mrlrc.ShareSet) (*segm
 	}
 	w := getRowWorkspace()
 	defer w.release()
-	key := make([]byte, keySize)
-	stripeDecoder.Decode([][]byte{key}, w.sliceShares(keyBlocks, 0, keySize))
-	aead, err := newCipher(key)
-	return &segmentKey{cipher: aead, selected: stripeDecoder.GetSelectedShares()}, err
+	key := &segmentKey{selected: stripeDecoder.GetSelectedShares()}
+	stripeDecoder.Decode([][]byte{key.bytes[:]}, w.sliceShares(keyBlocks, 0, keySize))
+	key.cipher, err = d.newCipher(key.bytes[:])
+	return key, err
 }
 
 // DecodeRows decodes and authenticates the rows from firstRow on. plaintext must have exactly the
@@ -139,7 +149,7 @@ type rowBuffers struct {
 func (d *Decoder) locateRow(plaintext []byte, shares [][]byte, firstRow, position int64) rowBuffers {
 	plaintext = slices.Clip(plaintext)[position*d.layout.GetRowPayloadSize():]
 	index, length := firstRow+position, min(len(plaintext), d.getRowSize())
-	row := payloadRow{index, index == d.layout.GetRowCount()-1, plaintext[:length]}
+	row := payloadRow{d.baseRow + index, index == d.layout.GetRowCount()-1, plaintext[:length]}
 	return rowBuffers{row, shares, int(position) * BlockSize, d.getBlockSize(index, length)}
 }
 
@@ -149,7 +159,8 @@ func (d *Decoder) openRow(w *rowWorkspace, key *segmentKey, stripeDecoder *mrlrc
 	w.prepareRow(d.rowFormat, row.payloadRow)
 	stripeDecoder.Decode(w.data, w.sliceShares(row.shares, row.shareOffset, row.blockSize-FingerprintSize))
 	length := len(row.plaintext)
-	sealedLength := length + d.getProofSize(row.index, length) + tagSize
+	paddedLength := d.getPaddedLength(length)
+	sealedLength := paddedLength + d.getProofSize(row.index, length) + tagSize
 	// The proof spills into the next row's bytes, which saves a copy. The last row of a call has no such room.
 	opened, isInPlace := w.chunk[:sealedLength-tagSize], cap(row.plaintext) >= sealedLength-tagSize
 	if isInPlace {
@@ -158,8 +169,8 @@ func (d *Decoder) openRow(w *rowWorkspace, key *segmentKey, stripeDecoder *mrlrc
 	// The tag comes first. Under a false payload length the supposed padding is ciphertext, so a branch on it would let
 	// a server that adds its guess to a share read that ciphertext from the timing.
 	_, err := key.cipher.Open(opened[:0], w.nonce[:], w.chunk[:sealedLength], d.additionalData[:])
-	if padding := w.chunk[sealedLength:]; err != nil || bytes.Count(padding, []byte{0}) != len(padding) ||
-		d.isSigned && !d.verifyProof(payloadRow{row.index, row.isFinal, opened[:length]}, opened[length:]) {
+	if padding := w.chunk[sealedLength:]; err != nil || !isZero(padding) || !isZero(opened[length:paddedLength]) ||
+		d.isSigned && !d.verifyProof(payloadRow{row.index, row.isFinal, opened[:length]}, opened[paddedLength:]) {
 		clear(opened)
 		return false
 	}
@@ -171,6 +182,8 @@ func (d *Decoder) openRow(w *rowWorkspace, key *segmentKey, stripeDecoder *mrlrc
 	}
 	return true
 }
+
+func isZero(padding []byte) bool { return bytes.Count(padding, []byte{0}) == len(padding) }
 
 func (d *Decoder) newAuthenticationError(row rowBuffers) error {
 	return errcode.New(errcode.Corrupt, "row %d of segment %s failed authentication", row.index, d.id)

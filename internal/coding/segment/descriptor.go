@@ -37,12 +37,17 @@ type Descriptor struct {
 	Nonce [16]byte
 	// IsSigned selects share format 2, which has write tokens and signed rows. Format 1 is only read and repaired.
 	IsSigned bool
+	// IsExtent selects share format 3, whose rows belong to pieces. It requires IsSigned.
+	IsExtent bool
 }
 
 // ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
 func (d Descriptor) ComputeID() ID {
 	label := "coset segment ID v1"
-	if d.IsSigned {
+	switch {
+	case d.IsExtent:
+		label = "coset segment ID v3"
+	case d.IsSigned:
 		label = "coset segment ID v2"
 	}
 	return sha256.Sum256(append(d.appendFields(make([]byte, 0, 256), label), d.Nonce[:]...))
@@ -65,6 +70,10 @@ const (
 	RolePart
 	// RoleUploadMetadata holds the metadata of a multipart upload in progress.
 	RoleUploadMetadata
+	// RoleTags holds the tags of a version.
+	RoleTags
+	// RoleExtent holds pieces of the parts of one upload. Its PartNumber is 0.
+	RoleExtent
 )
 
 // Binding is the context in which a segment is valid. The GCM tags cover it together with the
@@ -77,8 +86,11 @@ type Binding struct {
 	Role       Role
 }
 
-// computeDigest returns the additional authenticated data of every chunk. The ID covers the bucket.
-func (b Binding) computeDigest(id ID) [sha256.Size]byte {
+// BindingDigest is the additional authenticated data of every chunk of a segment. In an extent it is an input of each piece's.
+type BindingDigest [sha256.Size]byte
+
+// ComputeDigest returns the digest of the binding of the segment id. The ID covers the bucket.
+func (b Binding) ComputeDigest(id ID) BindingDigest {
 	input := appendString(make([]byte, 0, 256), "coset segment binding v1")
 	input = append(input, id[:]...)
 	input = appendString(input, b.Key)

@@ -10,6 +10,7 @@ const (
 	unsignedArrayHeader = 0x80 + 5
 	signedArrayHeader   = 0x80 + 6
 	signedFormat        = 2
+	extentFormat        = 3
 )
 
 type descriptorFields struct {
@@ -25,7 +26,11 @@ func (d Descriptor) MarshalCBOR() ([]byte, error) {
 	encoded := codec.Marshal(&descriptorFields{
 		Writer: d.Writer, Bucket: d.Bucket, Dimension: d.Dimension, UploadEpoch: d.UploadEpoch, Nonce: d.Nonce,
 	})
-	if d.IsSigned {
+	switch {
+	case d.IsExtent:
+		encoded[0] = signedArrayHeader
+		encoded = append(encoded, extentFormat)
+	case d.IsSigned:
 		encoded[0] = signedArrayHeader
 		encoded = append(encoded, signedFormat)
 	}
@@ -35,9 +40,10 @@ func (d Descriptor) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
 	isSigned := len(encoded) > 1 && encoded[0] == signedArrayHeader
+	isExtent := isSigned && encoded[len(encoded)-1] == extentFormat
 	if isSigned {
-		if encoded[len(encoded)-1] != signedFormat {
-			return errcode.New(errcode.Invalid, "the descriptor's share format is not 1 or %d; upgrade this program", signedFormat)
+		if !isExtent && encoded[len(encoded)-1] != signedFormat {
+			return errcode.New(errcode.Invalid, "the descriptor's share format is not 1 to %d; upgrade this program", extentFormat)
 		}
 		encoded = append([]byte{unsignedArrayHeader}, encoded[1:len(encoded)-1]...)
 	}
@@ -45,6 +51,6 @@ func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
 	if err := codec.Unmarshal(encoded, &fields); err != nil {
 		return err
 	}
-	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned}
+	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned, isExtent}
 	return nil
 }

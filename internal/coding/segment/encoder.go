@@ -28,6 +28,13 @@ type Encoder struct {
 func NewEncoder(
 	code *mrlrc.Code, descriptor Descriptor, servers []topology.ServerID, binding Binding, source entropy.Source,
 ) (*Encoder, error) {
+	descriptor.IsExtent = false
+	return newPlacedEncoder(code, descriptor, servers, binding, source)
+}
+
+func newPlacedEncoder(
+	code *mrlrc.Code, descriptor Descriptor, servers []topology.ServerID, binding Binding, source entropy.Source,
+) (*Encoder, error) {
 	if expected := code.GetShape().GetShareCount(); len(servers) != expected {
 		return nil, errcode.New(errcode.Invalid, "the placement has %d servers, expected %d", len(servers), expected)
 	}
@@ -50,7 +57,7 @@ func newEncoder(code *mrlrc.Code, writeKey *WriteKey, binding Binding, source en
 	if err := source.Fill(encoder.key[:]); err != nil {
 		return nil, fmt.Errorf("draw the segment key: %w", err)
 	}
-	if encoder.cipher, err = newCipher(encoder.key[:]); err != nil {
+	if encoder.cipher, err = encoder.newCipher(encoder.key[:]); err != nil {
 		return nil, err
 	}
 	return encoder, nil
@@ -61,7 +68,7 @@ func (e *Encoder) GetRowPayloadSize() int { return e.getRowSize() }
 
 // GetEncodedLength returns the bytes per share that EncodeRows makes of plaintextLength bytes at firstRow.
 func (e *Encoder) GetEncodedLength(firstRow int64, plaintextLength int) int {
-	return int(Layout{e.rowFormat, firstRow*int64(e.getRowSize()) + int64(plaintextLength)}.GetShareLength() - GetRowOffset(firstRow))
+	return int(Layout{e.rowFormat, firstRow*int64(e.getRowSize()) + int64(plaintextLength)}.GetShareLength() - GetRowOffset(e.baseRow+firstRow))
 }
 
 // EncodeKey writes the key block to the first KeyBlockSize bytes of each buffer of shares, which is
@@ -95,6 +102,7 @@ func (e *Encoder) EncodeRows(shares [][]byte, plaintext []byte, firstRow int64, 
 	w := getRowWorkspace()
 	defer w.release()
 	var run signedRun
+	firstRow += e.baseRow
 	for row := range e.splitRows(plaintext, firstRow, isFinal) {
 		position := int(row.index - firstRow)
 		if rest := plaintext[position*rowSize:]; e.isSigned && position%MaxRunRows == 0 {
@@ -124,7 +132,8 @@ func (e *Encoder) splitRows(plaintext []byte, firstRow int64, isFinal bool) iter
 // sealRow overwrites all of the workspace's chunk with the sealed row and its padding.
 func (e *Encoder) sealRow(w *rowWorkspace, run *signedRun, row payloadRow) {
 	w.prepareRow(e.rowFormat, row)
-	opened := append(w.chunk[:0], row.plaintext...)
+	opened := append(w.chunk[:0], row.plaintext...)[:e.getPaddedLength(len(row.plaintext))]
+	clear(opened[len(row.plaintext):])
 	if e.isSigned {
 		opened = e.appendProof(opened, run, row)
 	}

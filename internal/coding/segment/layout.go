@@ -31,6 +31,21 @@ const (
 type rowFormat struct {
 	code     *mrlrc.Code
 	isSigned bool
+	// isPiece says that every row is padded to full size, and that the payload begins at row baseRow of its extent.
+	isPiece bool
+	baseRow int64
+}
+
+func newRowFormat(code *mrlrc.Code, descriptor Descriptor) rowFormat {
+	return rowFormat{code: code, isSigned: descriptor.IsSigned, isPiece: descriptor.IsExtent}
+}
+
+// getPaddedLength returns the bytes that precede the proof in a row that holds plaintextLength bytes.
+func (f rowFormat) getPaddedLength(plaintextLength int) int {
+	if f.isPiece {
+		return f.getRowSize()
+	}
+	return plaintextLength
 }
 
 // getRowSize returns the payload bytes in each row but the last.
@@ -47,7 +62,7 @@ func (f rowFormat) getProofSize(row int64, plaintextLength int) int {
 	switch {
 	case !f.isSigned:
 		return 0
-	case row == 0 && plaintextLength < f.getRowSize():
+	case row == 0 && f.getPaddedLength(plaintextLength) < f.getRowSize():
 		return shortProofSize
 	}
 	return fullProofSize
@@ -55,7 +70,7 @@ func (f rowFormat) getProofSize(row int64, plaintextLength int) int {
 
 // getBlockSize returns the size of the blocks of a row that holds plaintextLength bytes.
 func (f rowFormat) getBlockSize(row int64, plaintextLength int) int {
-	stripeSize, chunkSize := f.code.GetDataCount()*gf64.SymbolSize, plaintextLength+f.getProofSize(row, plaintextLength)+tagSize
+	stripeSize, chunkSize := f.code.GetDataCount()*gf64.SymbolSize, f.getPaddedLength(plaintextLength)+f.getProofSize(row, plaintextLength)+tagSize
 	return (chunkSize+stripeSize-1)/stripeSize*gf64.SymbolSize + FingerprintSize
 }
 
@@ -76,7 +91,8 @@ func IsBlockStart(offset int64) bool {
 // GetRowOffset returns the offset within a share of the block of a row.
 func GetRowOffset(row int64) int64 { return KeyBlockSize + row*BlockSize }
 
-// Layout maps between payload bytes, rows and share bytes for one segment.
+// Layout maps between payload bytes, rows and share bytes for one segment or one piece. Rows and payload offsets count
+// from the start of the piece, and share offsets from the start of the share.
 type Layout struct {
 	rowFormat
 	payloadLength int64
@@ -84,7 +100,7 @@ type Layout struct {
 
 // NewLayout returns the layout of a payload of 0 to MaxPayloadLength bytes.
 func NewLayout(code *mrlrc.Code, descriptor Descriptor, payloadLength int64) Layout {
-	return Layout{rowFormat{code, descriptor.IsSigned}, payloadLength}
+	return Layout{newRowFormat(code, descriptor), payloadLength}
 }
 
 // GetPayloadLength returns the length of the payload in bytes.
@@ -96,11 +112,11 @@ func (l Layout) GetRowPayloadSize() int64 { return int64(l.getRowSize()) }
 // GetRowCount returns the number of rows. An empty payload has one.
 func (l Layout) GetRowCount() int64 { return max(l.payloadLength-1, 0)/l.GetRowPayloadSize() + 1 }
 
-// GetShareLength returns the length of each share in bytes, key block included.
+// GetShareLength returns the length of each share in bytes, key block included. For a piece it is the offset of its end.
 func (l Layout) GetShareLength() int64 {
 	lastRow := l.GetRowCount() - 1
 	_, lastLength := l.GetPayloadRange(lastRow, 1)
-	return GetRowOffset(lastRow) + int64(l.getBlockSize(lastRow, int(lastLength)))
+	return GetRowOffset(l.baseRow+lastRow) + int64(l.getBlockSize(lastRow, int(lastLength)))
 }
 
 // GetRows returns the rows that cover a range within the payload. An empty range has no rows.
@@ -121,6 +137,6 @@ func (l Layout) GetPayloadRange(firstRow, rowCount int64) (offset, length int64)
 // GetShareRange returns the bytes of each share that hold the given rows.
 func (l Layout) GetShareRange(firstRow, rowCount int64) (offset, length int64) {
 	shareLength := l.GetShareLength()
-	offset = min(GetRowOffset(firstRow), shareLength)
+	offset = min(GetRowOffset(l.baseRow+firstRow), shareLength)
 	return offset, min(rowCount*BlockSize, shareLength-offset)
 }

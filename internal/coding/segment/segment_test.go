@@ -58,7 +58,7 @@ var (
 )
 
 func getRowSize(t testing.TB, dimension int) int {
-	return rowFormat{getCode(t, dimension), true}.getRowSize()
+	return rowFormat{code: getCode(t, dimension), isSigned: true}.getRowSize()
 }
 
 // encodeSegment encodes a seeded payload in format 2, in batches of two rows.

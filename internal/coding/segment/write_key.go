@@ -38,7 +38,11 @@ type treeNode = [nodeSize]byte
 type treeSalt [nodeSize]byte
 
 func newTreeSalt(descriptor Descriptor) treeSalt {
-	digest := sha256.Sum256(descriptor.appendFields(make([]byte, 0, 256), "coset write token v1"))
+	label := "coset write token v1"
+	if descriptor.IsExtent {
+		label = "coset extent write token v1"
+	}
+	digest := sha256.Sum256(descriptor.appendFields(make([]byte, 0, 256), label))
 	return treeSalt(digest[:nodeSize])
 }
 

@@ -63,7 +63,7 @@ func TestDescriptorEncoding(t *testing.T) {
 		require.NoError(t, codec.Unmarshal(encoded, &decoded))
 		require.Equal(t, expected, decoded)
 	}
-	signed[len(signed)-1] = 3
+	signed[len(signed)-1] = 4
 	require.ErrorContains(t, codec.Unmarshal(signed, new(Descriptor)), "upgrade")
 }
 
