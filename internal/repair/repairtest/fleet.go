@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/shareservice"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -110,13 +111,9 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 }
 
 func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-	response := &shareapi.ProbeResponse{Disk: n.Store.GetDiskID()}
-	for position, id := range request.Segments {
-		if info, isStored := n.Store.Stat(id); isStored {
-			response.AddShare(position, !info.UnverifiedSince.IsZero())
-		}
-	}
-	return response, nil
+	return shareapi.NewProbeResponse(request, n.Store.GetDiskID(), func(id segment.ID) shareapi.ShareDetails {
+		return shareservice.GetShareDetails(n.Store, id)
+	}), nil
 }
 
 // fixedCatalog has every segment at the first group of each zone. If zone 0 has a second group, the segments move to it.

@@ -2,6 +2,8 @@
 package shareapi
 
 import (
+	"cmp"
+
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -75,19 +77,76 @@ type ProbeRequest struct {
 	// Placement makes a server of the previous release ignore every moved-away statement that is older than this placement.
 	Placement topology.PlacementID
 	Segments  []segment.ID
+	// Lengths is empty, or has for each segment the share length from which it counts as stored. A caller must name the committed
+	// length of each extent, and may name 0 for other segments.
+	Lengths []int64 `cbor:",omitempty"`
+	// IncludesDetails requests ProbeResponse.Details. A server of the previous release returns none.
+	IncludesDetails bool `cbor:",omitempty"`
 	// Verify makes the server check every fingerprint of each share first. It is for administrators only.
 	Verify bool `cbor:",omitempty"`
 	// AcceptsFailedDisk makes a server whose disk has failed answer too, with the shares that it can still read. It is for operators only.
 	AcceptsFailedDisk bool `cbor:",omitempty"`
 }
 
+// AddSegment appends a segment and its element of Lengths.
+func (r *ProbeRequest) AddSegment(id segment.ID, shareLength int64) {
+	if shareLength > 0 || len(r.Lengths) > 0 {
+		r.Lengths = append(append(r.Lengths, make([]int64, len(r.Segments)-len(r.Lengths))...), shareLength)
+	}
+	r.Segments = append(r.Segments, id)
+}
+
+// GetLength returns the length that the request names for Segments[index], or 0.
+func (r *ProbeRequest) GetLength(index int) int64 {
+	if index >= len(r.Lengths) {
+		return 0
+	}
+	return r.Lengths[index]
+}
+
+// ShareDetails describes a share of any length. It is zero without a share.
+type ShareDetails struct {
+	_ struct{} `cbor:",toarray"`
+	// Length is durable. The first VerifiedLength bytes came from the writer or have passed a codeword check.
+	Length, VerifiedLength int64
+	// IsOpen means that the writer of an extent may still append to the share.
+	IsOpen bool
+	// Position orders the shares of one server as they lie on its disk.
+	Position uint64
+}
+
 // ProbeResponse is what the server holds at the time of the request.
 type ProbeResponse struct {
 	Disk topology.DiskID
-	// Stored has bit i%8 of byte i/8 set if the share of Segments[i] is durable on Disk.
+	// Stored has bit i%8 of byte i/8 set if the share of Segments[i] is durable on Disk, with at least the named length.
 	Stored []byte
-	// Unverified has the same bits for the stored shares that no codeword check has verified since their repair.
+	// Unverified has the same bits for the stored shares that no codeword check has verified up to that length since their repair.
 	Unverified []byte `cbor:",omitempty"`
+	// Details is empty, or has an element for each segment.
+	Details []ShareDetails `cbor:",omitempty"`
+}
+
+// NewProbeResponse answers request. getDetails describes the server's share of a segment.
+func NewProbeResponse(request *ProbeRequest, disk topology.DiskID, getDetails func(segment.ID) ShareDetails) *ProbeResponse {
+	response := &ProbeResponse{Disk: disk, Stored: make([]byte, (len(request.Segments)+7)/8)}
+	for index, id := range request.Segments {
+		details := getDetails(id)
+		if length := cmp.Or(request.GetLength(index), details.Length); details.Length > 0 && details.Length >= length {
+			response.AddShare(index, details.VerifiedLength < length)
+		}
+		if request.IncludesDetails {
+			response.Details = append(response.Details, details)
+		}
+	}
+	return response
+}
+
+// GetDetails returns the element of Details for the request's Segments[index], or the zero value.
+func (r *ProbeResponse) GetDetails(index int) ShareDetails {
+	if index >= len(r.Details) {
+		return ShareDetails{}
+	}
+	return r.Details[index]
 }
 
 // IsStored reports whether the server holds the share of the request's Segments[index].

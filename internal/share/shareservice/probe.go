@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
 )
 
 func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
@@ -20,7 +21,7 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 		return nil, errcode.New(errcode.Invalid, "a probe names %d segments; the limit is %d", len(request.Segments), shareapi.MaxProbeCount)
 	}
 	if err := s.options.Store.CheckHealth(); err != nil && request.AcceptsFailedDisk {
-		return s.probeFailedDisk(ctx, request.Segments)
+		return s.probeFailedDisk(ctx, request)
 	} else if err != nil {
 		return nil, err
 	}
@@ -36,25 +37,30 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 			return nil, err
 		}
 	}
-	response := &shareapi.ProbeResponse{Disk: s.options.Store.GetDiskID(), Stored: make([]byte, (len(request.Segments)+7)/8)}
-	for index, id := range request.Segments {
-		if info, isStored := s.options.Store.Stat(id); isStored && !isHidden[id] {
-			response.AddShare(index, !info.UnverifiedSince.IsZero())
+	return shareapi.NewProbeResponse(request, s.options.Store.GetDiskID(), func(id segment.ID) shareapi.ShareDetails {
+		if isHidden[id] {
+			return shareapi.ShareDetails{}
 		}
-	}
-	return response, nil
+		return GetShareDetails(s.options.Store, id)
+	}), nil
 }
 
-// probeFailedDisk returns those of ids whose key block is readable. The response names no disk, so it acknowledges nothing.
-func (s *Service) probeFailedDisk(ctx context.Context, ids []segment.ID) (*shareapi.ProbeResponse, error) {
-	response, keyBlock := &shareapi.ProbeResponse{Stored: make([]byte, (len(ids)+7)/8)}, make([]byte, segment.KeyBlockSize)
+// GetShareDetails is store.Store.Stat in the form of a probe's answer.
+func GetShareDetails(shares *store.Store, id segment.ID) shareapi.ShareDetails {
+	info, _ := shares.Stat(id)
+	return shareapi.ShareDetails{Length: info.Length, VerifiedLength: info.VerifiedLength, IsOpen: info.IsOpen, Position: info.Generation}
+}
+
+// probeFailedDisk returns the shares whose key block is readable, as unverified. The response names no disk, so it acknowledges nothing.
+func (s *Service) probeFailedDisk(ctx context.Context, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
+	keyBlock := make([]byte, segment.KeyBlockSize)
 	defer clear(keyBlock)
-	for index, id := range ids {
-		if ctx.Err() == nil && s.options.Store.ReadAt(id, keyBlock, 0) == nil {
-			response.AddShare(index, true)
+	return shareapi.NewProbeResponse(request, 0, func(id segment.ID) shareapi.ShareDetails {
+		if ctx.Err() != nil || s.options.Store.ReadAt(id, keyBlock, 0) != nil {
+			return shareapi.ShareDetails{}
 		}
-	}
-	return response, ctx.Err()
+		return shareapi.ShareDetails{Length: GetShareDetails(s.options.Store, id).Length}
+	}), ctx.Err()
 }
 
 // verifyShares checks the fingerprints of shares, and drops the corrupt ones. It fails only if it could not tell.

@@ -39,9 +39,9 @@ func (e *entry) getDescriptor() segment.Descriptor {
 func (e *entry) getPosition() uint64 { return e.log.number<<32 | uint64(e.recordOffset) }
 
 func (e *entry) getInfo() Info {
-	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, Generation: e.getPosition()}
+	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, VerifiedLength: e.shareLength, Generation: e.getPosition()}
 	if e.unverifiedSince != 0 {
-		info.UnverifiedSince = time.Unix(e.unverifiedSince, 0)
+		info.UnverifiedSince, info.VerifiedLength = time.Unix(e.unverifiedSince, 0), 0
 	}
 	return info
 }

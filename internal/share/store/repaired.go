@@ -1,8 +1,11 @@
 package store
 
 import (
+	"context"
+
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/extent"
@@ -35,6 +38,42 @@ func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data 
 		Descriptor: &descriptor, Origin: origin, IsUnverified: mode == Unverified || mode == UnverifiedReplacement,
 		Offset: offset, Data: data, ShareLength: shareLength,
 	})
+}
+
+// RepairedRange holds the arguments and the result of the write of one share's part in a repair job.
+type RepairedRange struct {
+	Descriptor segment.Descriptor
+	// ShareLength is the length that the share has once all its ranges have arrived. For an extent that is stored with a lower length,
+	// only the ranges from that length on are needed, and the first of them closes the share. A replacement needs those from its VerifiedLength on.
+	ShareLength int64
+	Mode        RepairMode
+	// KeyBlock and Data may be empty. Offset is that of Data in the share.
+	KeyBlock, Data []byte
+	Offset         int64
+
+	// IsStored is true only if the share is durable with ShareLength.
+	IsStored bool
+	Err      error
+}
+
+// WriteRepairedBatch is WriteRepaired for the ranges of a job. The shares that it and concurrent calls complete have one commit.
+// order is that of ReadBatch.
+func (s *Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []RepairedRange) {
+	var writes errgroup.Group
+	writes.SetLimit(32)
+	for index := range ranges {
+		writes.Go(func() error {
+			added := &ranges[index]
+			if added.Err = ctx.Err(); added.Err == nil && len(added.KeyBlock) > 0 {
+				added.IsStored, added.Err = s.WriteRepaired(added.Descriptor, 0, added.KeyBlock, added.ShareLength, added.Mode)
+			}
+			if added.Err == nil && len(added.Data) > 0 {
+				added.IsStored, added.Err = s.WriteRepaired(added.Descriptor, added.Offset, added.Data, added.ShareLength, added.Mode)
+			}
+			return nil
+		})
+	}
+	_ = writes.Wait() // The errors are in ranges.
 }
 
 // replaceRecord quarantines the stored share, unless that is verified, and appends added. The caller holds the share's commit lock.
@@ -82,6 +121,15 @@ func (s *Store) MarkVerified(id segment.ID, generation uint64) error {
 	// The entry may have been evicted and read again before the commit.
 	s.replaceEntry(&verified.entry, &verified)
 	return classifyDiskError(err)
+}
+
+// RaiseVerifiedLength records that the first length bytes of a share are verified, if it still has the given Generation.
+// For a share that is no extent, only its whole length has an effect.
+func (s *Store) RaiseVerifiedLength(id segment.ID, generation uint64, length int64) error {
+	if info, _ := s.Stat(id); length < info.Length {
+		return nil
+	}
+	return s.MarkVerified(id, generation)
 }
 
 // clearMark zeroes the mark in the record of marked, or leaves that to a rewrite if it is unreadable.

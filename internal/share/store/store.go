@@ -57,10 +57,16 @@ type Options struct {
 // Info describes a stored share.
 type Info struct {
 	Descriptor segment.Descriptor
-	Length     int64
+	// Length is durable. Only that of an extent grows.
+	Length int64
+	// VerifiedLength is Length without an UnverifiedSince. Otherwise it is 0, or for an extent the prefix that is never replaced.
+	VerifiedLength int64
+	// IsOpen means that the writer of an extent may still append to the share.
+	IsOpen bool
 	// UnverifiedSince is when repair stored the share without a check against other shares, or zero.
 	UnverifiedSince time.Time
-	// Generation differs after the share was deleted and written again, replaced or compacted. It is valid until Close.
+	// Generation differs after the share was deleted and written again, replaced, extended by repair or compacted.
+	// It ascends in the order of the shares on the disk, and is valid until Close.
 	Generation uint64
 }
 

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -57,6 +59,35 @@ func (r *BatchReader) classifyFailure(id segment.ID, failed entry, cause error) 
 	}
 	r.addDamage(id, failed, cause)
 	return errcode.New(errcode.Corrupt, "share of segment %s is corrupt: %v", id, cause)
+}
+
+// BatchRead holds the arguments and the results of the read of one share's part in a repair job or a check.
+type BatchRead struct {
+	ID segment.ID
+	// KeyBlock is empty or receives the key block. Data, which may be empty, receives the blocks from Offset on.
+	KeyBlock, Data []byte
+	Offset         int64
+
+	// Info describes the share whose bytes were read. Err is that of ReadRanges, or of the context.
+	Info Info
+	Err  error
+}
+
+// ReadBatch reads and verifies all of reads in the order of the disk, in large runs and behind the clients' operations. It drops
+// the damaged shares. Among waiting batches, the lowest order goes first.
+func (s *Store) ReadBatch(ctx context.Context, order int64, reads []BatchRead) {
+	reader := s.NewBatchReader()
+	defer reader.DropDamaged()
+	for index := range reads {
+		read := &reads[index]
+		for read.Err = ctx.Err(); read.Err == nil; {
+			read.Info, _ = s.Stat(read.ID)
+			read.Err = reader.readRanges(read.ID, []ReadRange{{0, read.KeyBlock}, {read.Offset, read.Data}})
+			if after, _ := s.Stat(read.ID); after.Generation == read.Info.Generation {
+				break
+			}
+		}
+	}
 }
 
 // Verify is BatchReader.Verify with an immediate drop.
