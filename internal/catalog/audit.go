@@ -65,10 +65,11 @@ type AuditRecord struct {
 	_        struct{} `cbor:",toarray"`
 	Sequence uint64
 	Time     Timestamp
-	Caller   string
-	Action   AuditAction
-	Bucket   string
-	Key      string
+	// Caller is a result of FormatCaller.
+	Caller string
+	Action AuditAction
+	Bucket string
+	Key    string
 	// Detail is the version ID of an action on a version, the action that was denied, or the parameters of another.
 	Detail string
 }
@@ -81,6 +82,7 @@ type AuditQuery struct {
 	Action        AuditAction
 	Bucket        string
 	KeyPrefix     string
+	Person        string `cbor:",omitempty"`
 }
 
 // AuditPage holds the matching records among the next MaxSegmentBatchSize. It may be empty and truncated.

@@ -19,10 +19,25 @@ func GetCallID(ctx context.Context) CallID {
 	return id
 }
 
-// SplitRequestBody returns the encoded lineage in body, and its CallID or the zero value.
-func SplitRequestBody(body []byte) (lineage []byte, id CallID) {
-	if start := len(body) - len(id); start == 0 || start == requestLineageSize {
-		return body[:start], CallID(body[start:])
+// JoinRequestBody returns the body of a request that names a person, which needs format 5. The person follows the lineage and id,
+// each of which is zeros if the request has none.
+func JoinRequestBody(lineage []byte, id CallID, person string) []byte {
+	body := make([]byte, requestLineageSize, requestLineageSize+len(id)+len(person))
+	copy(body, lineage)
+	return append(append(body, id[:]...), person...)
+}
+
+// SplitRequestBody returns the encoded lineage in body, its CallID or the zero value, and at most MaxPersonLength bytes of its person.
+func SplitRequestBody(body []byte) (lineage []byte, id CallID, person string) {
+	switch start := len(body) - len(id); {
+	case start == 0 || start == requestLineageSize:
+		return body[:start], CallID(body[start:]), ""
+	case start > requestLineageSize:
+		if lineage = body[:requestLineageSize]; [requestLineageSize]byte(lineage) == [requestLineageSize]byte{} {
+			lineage = nil
+		}
+		personStart := requestLineageSize + len(id)
+		return lineage, CallID(body[requestLineageSize:]), string(body[personStart:min(len(body), personStart+MaxPersonLength)])
 	}
-	return body, id
+	return body, id, ""
 }

@@ -127,7 +127,7 @@ func (r *ListRequest) Validate() error {
 
 // validateAuditRecords bounds the records of a voter, so that every page of the audit log fits in a reply.
 func validateAuditRecords(records []AuditRecord) error {
-	const maxTextLength = MaxKeyLength + 256
+	const maxTextLength = MaxKeyLength + MaxPersonLength + 256
 	for _, record := range records {
 		length := len(record.Caller) + len(record.Bucket) + len(record.Key) + len(record.Detail)
 		if err := checkRange("length of an audit record", length, 0, maxTextLength); err != nil {

@@ -166,6 +166,9 @@ func (c *Client) startQuery(ctx context.Context) context.Context {
 // encodeRequestBody omits the catalog.CallID where a voter of release 0.4.0 would ignore the lineage because of it.
 func (c *Client) encodeRequestBody(ctx context.Context) []byte {
 	body, id := c.encodeRequestLineage(), catalog.GetCallID(ctx)
+	if person := catalog.GetPerson(ctx); person != "" {
+		return catalog.JoinRequestBody(body, id, person)
+	}
 	if id == (catalog.CallID{}) || body != nil && !c.credentials.GetConfig().HasCatalogFormat5() {
 		return body
 	}

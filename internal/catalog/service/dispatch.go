@@ -46,9 +46,13 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 		return reply, nil
 	})
 	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
-		lineage, id := catalog.SplitRequestBody(request.Body)
+		lineage, id, person := catalog.SplitRequestBody(request.Body)
 		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(lineage)) {
 			return transport.Response{Header: codec.Marshal(new(catalog.Reply[Value]))}, nil
+		}
+		// A leader of release 0.4.0 would refuse the longer audit records.
+		if person != "" && s.getMap().HasFormat5() {
+			ctx = catalog.WithPerson(ctx, person)
 		}
 		return serve(catalog.WithCallID(ctx, id), request)
 	}

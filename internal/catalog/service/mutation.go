@@ -38,6 +38,7 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err != nil {
 		return nil, err
 	}
+	command.Request.Person = catalog.GetPerson(ctx)
 	if mutation.NeedsTicket() && mutation.Ticket.Sequence == 0 {
 		return nil, errcode.New(errcode.Invalid, "the request has no ticket, so it could undo a later change; replace this client or gateway with release 0.4.0 or later")
 	}

@@ -19,6 +19,7 @@ func (s *Service) openReadLog() *readlog.Log {
 
 // addReadRecord returns once record is stored. A copy needs a catalog.CallID and format 5, without which it could not be matched.
 func (s *Service) addReadRecord(ctx context.Context, record catalog.AuditRecord, isCopy bool) error {
+	record.Caller = catalog.FormatCaller(record.Caller, catalog.GetPerson(ctx))
 	entry := readlog.Entry{Record: record, IsCopy: isCopy}
 	if summary := s.machine.GetSummary(); summary != nil && summary.Map.HasFormat5() {
 		entry.CallID = catalog.GetCallID(ctx)

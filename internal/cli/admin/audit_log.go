@@ -23,6 +23,7 @@ type auditDocument struct {
 	Sequence uint64              `json:"sequence"`
 	Time     time.Time           `json:"time"`
 	Caller   string              `json:"caller"`
+	Person   string              `json:"person,omitempty"`
 	Action   catalog.AuditAction `json:"action"`
 	Bucket   string              `json:"bucket,omitempty"`
 	Key      string              `json:"key,omitempty"`
@@ -30,11 +31,15 @@ type auditDocument struct {
 }
 
 func newAuditDocument(record catalog.AuditRecord) auditDocument {
-	return auditDocument{record.Sequence, record.Time.ToTime(), record.Caller, record.Action, record.Bucket, record.Key, record.Detail}
+	lab, person := record.SplitCaller()
+	return auditDocument{record.Sequence, record.Time.ToTime(), lab, person, record.Action, record.Bucket, record.Key, record.Detail}
 }
 
 func (d auditDocument) String() string {
 	fields := []string{d.Caller, string(d.Action), d.Detail, d.Bucket}
+	if d.Person != "" {
+		fields[0] += ":" + d.Person
+	}
 	if d.Key != "" {
 		fields[3] += "/" + d.Key
 	}
@@ -55,7 +60,8 @@ func newAuditLogCommand(flags *base.Flags) *cobra.Command {
 		Use:   "audit-log [--json] [BUCKET[/PREFIX]]",
 		Short: "Show who read, wrote or deleted what, and the administrators' actions",
 		Long: "Print one line per action or denied request: the sequence number, the time in UTC, the caller, the action, the version\n" +
-			"or the parameters, and the name. With a BUCKET, the admin grant on that bucket suffices.",
+			"or the parameters, and the name. The caller is LAB, or LAB:PERSON if a person has signed in at that lab's gateway.\n" +
+			"With a BUCKET, the admin grant on that bucket suffices.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: base.RunWithSession(flags, func(command *cobra.Command, cluster *session.Session, arguments []string) error {
 			query.Caller, query.Action = strings.ToLower(query.Caller), catalog.AuditAction(strings.ToLower(string(query.Action)))
@@ -75,6 +81,7 @@ func newAuditLogCommand(flags *base.Flags) *cobra.Command {
 	command.Flags().Var((*base.PastTime)(&since), "since", "only records after this `TIME`: "+base.PastTimeUsage)
 	command.Flags().Uint64Var(&query.AfterSequence, "after", 0, "only records after this `SEQUENCE` number, for incremental export")
 	command.Flags().StringVar(&query.Caller, "lab", "", "only the actions of this lab")
+	command.Flags().StringVar(&query.Person, "person", "", "only the actions of this person, as `ISSUER#SUBJECT`")
 	command.Flags().StringVar((*string)(&query.Action), "action", "", "only this action, such as read, stat, list, write, delete or denied")
 	command.Flags().BoolVar(&isJSON, "json", false, "print a JSON array, with one element per line")
 	return command

@@ -59,6 +59,8 @@ type Request struct {
 	ShareLength int64 `cbor:"5,keyasint,omitempty"`
 	// IsLeaderConfig is set if the mutation applies a configuration under which the leader already runs.
 	IsLeaderConfig bool `cbor:"6,keyasint,omitempty"`
+	// Person is that of catalog.WithPerson. It needs format 5.
+	Person string `cbor:"90,keyasint,omitempty"`
 }
 
 // Initialization is the first command of each term. It creates the state, adapts a restored one, or upgrades its format.

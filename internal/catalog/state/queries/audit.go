@@ -42,7 +42,7 @@ func (v *View) ListAuditRecords(query *catalog.AuditQuery) *catalog.AuditPage {
 		page.NextAfterSequence = record.Sequence
 		if matchesAuditQuery(record, query) {
 			page.Records = append(page.Records, *record)
-			pageSize += len(record.Key) + len(record.Detail)
+			pageSize += len(record.Caller) + len(record.Key) + len(record.Detail)
 		}
 	}
 	return page
@@ -68,8 +68,9 @@ func (v *View) findAuditSequenceBefore(limit catalog.Timestamp) uint64 {
 }
 
 func matchesAuditQuery(record *catalog.AuditRecord, query *catalog.AuditQuery) bool {
+	lab, person := record.SplitCaller()
 	return record.Time >= query.Since && strings.HasPrefix(record.Key, query.KeyPrefix) &&
-		(query.Caller == "" || query.Caller == record.Caller) &&
+		(query.Caller == "" || query.Caller == lab) && (query.Person == "" || query.Person == person) &&
 		(query.Action == "" || query.Action == record.Action) &&
 		(query.Bucket == "" || query.Bucket == record.Bucket)
 }

@@ -10,7 +10,9 @@ import (
 func (t *Transaction) AppendAudit(action catalog.AuditAction, bucket, key, detail string) {
 	caller := queries.CatalogCaller
 	if t.Request != nil {
-		caller = t.Request.Caller
+		if caller = t.Request.Caller; t.Request.Person != "" && t.HasFormat5() {
+			caller = catalog.FormatCaller(caller, t.Request.Person)
+		}
 	}
 	t.StoreAuditRecord(catalog.AuditRecord{Time: t.Counters.Time, Caller: caller, Action: action, Bucket: bucket, Key: key, Detail: detail})
 }
