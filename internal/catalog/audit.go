@@ -114,6 +114,10 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditCreateUpload, m.CreateUpload.Metadata.Record.Descriptor.Bucket, m.CreateUpload.Key}
 	case m.RegisterPart != nil:
 		return Access{AuditWrite, m.RegisterPart.Part.Record.Descriptor.Bucket, m.RegisterPart.Key}
+	case m.ExtendUpload != nil:
+		return Access{AuditWrite, m.ExtendUpload.Extent.Record.Descriptor.Bucket, m.ExtendUpload.Key}
+	case m.RenewStream != nil:
+		return Access{AuditWrite, m.RenewStream.Bucket, m.RenewStream.Key}
 	case m.CompleteUpload != nil:
 		return Access{AuditWrite, m.CompleteUpload.Upload.Bucket, m.CompleteUpload.Upload.Key}
 	case m.AbortUpload != nil:

@@ -16,7 +16,11 @@ func requireBucketAdministrator(peer *identity.Peer, bucket string) error {
 // Authorize returns errcode.ErrPermission unless peer may request the mutation, which must have
 // passed Validate. The state machine also checks what depends on the map or the bucket's settings.
 func (m *Mutation) Authorize(peer *identity.Peer) error {
-	if written := m.GetWrittenSegment(); written != nil {
+	written := m.GetWrittenSegment()
+	if m.ExtendUpload != nil {
+		written = &m.ExtendUpload.Extent
+	}
+	if written != nil {
 		descriptor := &written.Record.Descriptor
 		if descriptor.Writer != peer.Name {
 			return errcode.New(errcode.Permission, "%s cannot register a segment of the writer %.80q", peer.GetSubject(), descriptor.Writer)
@@ -28,7 +32,7 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return requireWriter(peer, m.Delete.Bucket)
 	case m.Purge != nil:
 		return m.Purge.Authorize(peer)
-	case m.AbortUpload != nil, m.Undelete != nil, m.ConfirmErasure != nil:
+	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
 	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil:
 		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)

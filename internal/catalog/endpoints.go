@@ -68,8 +68,13 @@ const WithWriteDuration LookupPurpose = 0x80
 // WithKeyHistory is a flag that likewise adds the KeyHistory. It needs format 5.
 const WithKeyHistory LookupPurpose = 0x40
 
+// WithSources is a flag without which the lookup of a version with a manifest is refused. It needs format 5.
+const WithSources LookupPurpose = 0x20
+
 // GetKind returns the purpose without its flags.
-func (p LookupPurpose) GetKind() LookupPurpose { return p &^ (WithWriteDuration | WithKeyHistory) }
+func (p LookupPurpose) GetKind() LookupPurpose {
+	return p &^ (WithWriteDuration | WithKeyHistory | WithSources)
+}
 
 // StampedLookupRequest is one voter's part of a leaderless lookup.
 type StampedLookupRequest struct {

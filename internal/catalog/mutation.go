@@ -71,13 +71,17 @@ type Mutation struct {
 	// ConfirmCertificate states that the caller has stored its published certificate.
 	ConfirmCertificate *CertificateReference `cbor:"31,keyasint,omitempty"`
 
+	// ExtendUpload and RenewStream need format 5.
+	ExtendUpload *ExtendUploadRequest `cbor:"100,keyasint,omitempty"`
+	RenewStream  *UploadReference     `cbor:"101,keyasint,omitempty"`
+
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`
 	// Ticket belongs to one attempt, and does not enter the log.
 	Ticket Ticket `cbor:"70,keyasint,omitempty"`
 }
 
-// GetWrittenSegment returns the segment that the mutation registers, or nil.
+// GetWrittenSegment returns the segment that the mutation registers, or nil. It never returns an extent, which takes many mutations.
 func (m *Mutation) GetWrittenSegment() *WrittenSegment {
 	switch {
 	case m.Commit != nil:
@@ -182,6 +186,7 @@ type MutationResult struct {
 	// DeletedVersions holds DeleteResult.Version by the index of the target.
 	DeletedVersions map[int]*VersionSummary `cbor:"8,keyasint,omitempty"`
 	Purge           *PurgeResponse          `cbor:"9,keyasint,omitempty"`
+	Parts           []PartOutcome           `cbor:"30,keyasint,omitempty"`
 	// Ticket is the leader's addition to its reply, and is not stored.
 	Ticket Ticket `cbor:"20,keyasint,omitempty"`
 }

@@ -78,6 +78,8 @@ type Version struct {
 	Pages []PartPage `cbor:"7,keyasint,omitempty"`
 	// Alias is the entry that the lookup's ID has selected, if that is an alias of the version.
 	Alias *VersionSummary `cbor:"30,keyasint,omitempty"`
+	// Sources takes the place of Parts and Pages if Head seals a manifest.
+	Sources *VersionSources `cbor:"40,keyasint,omitempty"`
 }
 
 // GetSelectedSummary describes the entry that the lookup has selected, as a listing does.
@@ -117,6 +119,11 @@ type CommitRequest struct {
 	Condition Condition
 	// WriteDuration is the time since the start of the write, if the version should record it.
 	WriteDuration time.Duration `cbor:",omitempty"`
+	// Manifest is set if Head seals a manifest. The commit then ends the stream's upload Head.Record.Upload, unless it is
+	// refused with errcode.ErrStale.
+	Manifest *ManifestSummary `cbor:",omitempty"`
+	// LastExtension saves a stream one request. It is applied first, and stays in effect if only the head is stale.
+	LastExtension *ExtendUploadRequest `cbor:",omitempty"`
 }
 
 // DeleteTarget is one key of a DeleteRequest.

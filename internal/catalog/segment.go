@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -10,7 +11,7 @@ import (
 // exist: current and kept versions, parts of uploads, and superseded versions during their retention.
 type IndexEntry struct {
 	_ struct{} `cbor:",toarray"`
-	// Sequence grows with every segment that is registered at, or moved to, the placement.
+	// Sequence grows with every segment that is registered at, or moved to, the placement. An extent that grows gets a new one.
 	Sequence    uint64
 	ID          segment.ID
 	Descriptor  segment.Descriptor
@@ -82,12 +83,24 @@ const (
 
 // Statement is the state of a segment's shares in one group.
 type Statement struct {
-	_     struct{} `cbor:",toarray"`
 	ID    segment.ID
 	State ShareState
 	// Placement is, for ShareMovedAway and a registered ShareUnknown, where the segment was at the time of the statement.
 	// A segment only ever moves to placements with higher IDs.
 	Placement topology.PlacementID
+	// ShareLength is the committed length of a registered extent, and otherwise 0.
+	ShareLength int64
+}
+
+// MarshalCBOR implements cbor.Marshaler. The array has a fourth element only for an extent, so release 0.4.0 decodes all others.
+func (s Statement) MarshalCBOR() ([]byte, error) {
+	return codec.MarshalArray(3, s.ID, s.State, s.Placement, s.ShareLength), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (s *Statement) UnmarshalCBOR(encoded []byte) error {
+	*s = Statement{}
+	return codec.UnmarshalArray(encoded, 3, &s.ID, &s.State, &s.Placement, &s.ShareLength)
 }
 
 // DeadLogPage is a page of a group's dead log.

@@ -14,5 +14,8 @@ type Ticket struct {
 
 // NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
 func (m *Mutation) NeedsTicket() bool {
-	return m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
+	if m.ExtendUpload != nil {
+		return len(m.ExtendUpload.Parts) > 0
+	}
+	return m.RenewStream == nil && m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
 }

@@ -3,6 +3,8 @@ package catalog
 import (
 	"crypto/sha256"
 	"encoding/binary"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // UploadID identifies a multipart upload. The client draws it at random.
@@ -35,10 +37,56 @@ type Completion struct {
 	PartIDsHash *[sha256.Size]byte `cbor:",omitempty"`
 }
 
-// Part is a registered part of an upload. Its tag is GetTag of its segment's ID.
+// Part is a registered part of an upload.
 type Part struct {
+	// Segment is zero if Appended is set.
 	Segment    SegmentRecord
 	ModifiedAt Timestamp
+	Appended   *AppendedPart `cbor:",omitempty"`
+}
+
+// GetNumber returns the part's number.
+func (p *Part) GetNumber() int {
+	if p.Appended != nil {
+		return p.Appended.Number
+	}
+	return p.Segment.PartNumber
+}
+
+// GetSize returns the file bytes of the part.
+func (p *Part) GetSize() int64 {
+	if p.Appended != nil {
+		return p.Appended.GetSize()
+	}
+	return p.Segment.DataLength
+}
+
+// ComputeID returns the ID by which a client's caller selects the part, which is its ETag.
+func (p *Part) ComputeID() Tag {
+	if p.Appended != nil {
+		return p.Appended.ComputeID()
+	}
+	return ComputePartID(p.Segment)
+}
+
+// ListSources returns the segment of each piece of the part.
+func (p *Part) ListSources() []segment.ID {
+	if p.Appended == nil {
+		return []segment.ID{p.Segment.Descriptor.ComputeID()}
+	}
+	ids := make([]segment.ID, len(p.Appended.Pieces))
+	for index, piece := range p.Appended.Pieces {
+		ids[index] = piece.Extent
+	}
+	return ids
+}
+
+// ComputeReference returns the entry that selects the part in a CompleteUploadRequest.
+func (p *Part) ComputeReference() PartReference {
+	if p.Appended != nil {
+		return PartReference{Number: p.Appended.Number, Tag: p.Appended.ComputeID()}
+	}
+	return PartReference{Number: p.Segment.PartNumber, Tag: GetTag(p.Segment.Descriptor.ComputeID())}
 }
 
 // PartReference selects a part for a version.
@@ -89,7 +137,7 @@ type RegisterPartRequest struct {
 }
 
 // CompleteUploadRequest makes Head and Parts the current version of the upload's key. Head has no
-// data. The parts that are not selected are freed.
+// file bytes. The parts that are not selected are freed.
 type CompleteUploadRequest struct {
 	Upload    UploadReference
 	Head      WrittenSegment
@@ -97,6 +145,8 @@ type CompleteUploadRequest struct {
 	Condition Condition
 	// RecordsWriteDuration makes the version record the time since the creation of the upload.
 	RecordsWriteDuration bool `cbor:",omitempty"`
+	// Manifest is set if Head seals a manifest, which it must if any of Parts is appended.
+	Manifest *ManifestSummary `cbor:",omitempty"`
 }
 
 // ListPartsRequest selects a page of the parts of an unfinished upload.
@@ -104,6 +154,8 @@ type ListPartsRequest struct {
 	Upload          UploadReference
 	AfterPartNumber int
 	Limit           int // 0 means MaxListLimit
+	// AcceptsAppended is always set. A client of release 0.4.0 omits it.
+	AcceptsAppended bool `cbor:",omitempty"`
 }
 
 // ListPartsResponse is one page of parts, in ascending order of part number.

@@ -18,7 +18,11 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	}
 	switch {
 	case m.Commit != nil:
-		return cmp.Or(ValidateKey(m.Commit.Key), m.Commit.Head.validate(config, 0))
+		return m.Commit.validate(config)
+	case m.ExtendUpload != nil:
+		return m.ExtendUpload.validate(config)
+	case m.RenewStream != nil:
+		return m.RenewStream.Validate()
 	case m.CreateUpload != nil:
 		return cmp.Or(ValidateKey(m.CreateUpload.Key), m.CreateUpload.Metadata.validateWithoutData(config))
 	case m.RegisterPart != nil:
@@ -76,6 +80,13 @@ func (m *Mutation) countOperations() int {
 }
 
 func (w *WrittenSegment) validate(config *topology.Config, expectedPartNumber int) error {
+	if w.Record.Descriptor.IsExtent {
+		return newInvalidError("an extent is neither a head nor a part")
+	}
+	return w.validateLimits(config, expectedPartNumber)
+}
+
+func (w *WrittenSegment) validateLimits(config *topology.Config, expectedPartNumber int) error {
 	record := &w.Record
 	if !slices.Contains(config.ListWriteDimensions(), record.Descriptor.Dimension) {
 		return newInvalidError("dimension %d is not one of %v", record.Descriptor.Dimension, config.ListWriteDimensions())
@@ -101,7 +112,11 @@ func (r *CompleteUploadRequest) validate(config *topology.Config) error {
 			return newInvalidError("part %d follows part %d; part numbers must ascend", r.Parts[index].Number, r.Parts[index-1].Number)
 		}
 	}
-	return cmp.Or(r.Upload.Validate(), r.Head.validateWithoutData(config), checkRange("part count", len(r.Parts), 1, MaxPartCount))
+	headErr := r.Head.validateWithoutData(config)
+	if r.Manifest != nil {
+		headErr = r.Head.validate(config, 0) // Its data is the manifest's pages.
+	}
+	return cmp.Or(r.Upload.Validate(), headErr, r.Manifest.validate(), checkRange("part count", len(r.Parts), 1, MaxPartCount))
 }
 
 // Validate returns errcode.ErrInvalid unless the bucket name and the key are valid.

@@ -3,6 +3,7 @@ package codec
 
 import (
 	"fmt"
+	"reflect"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -48,4 +49,26 @@ func Unmarshal(data []byte, value any) error {
 		return errcode.New(errcode.Invalid, "decode %T: %w", value, err)
 	}
 	return nil
+}
+
+// MarshalArray encodes fields as an array, without the trailing zero values after the first requiredCount. So a record that is
+// an array can gain a field.
+func MarshalArray(requiredCount int, fields ...any) []byte {
+	for len(fields) > requiredCount && reflect.ValueOf(fields[len(fields)-1]).IsZero() {
+		fields = fields[:len(fields)-1]
+	}
+	return Marshal(fields)
+}
+
+// UnmarshalArray is the inverse of MarshalArray. It takes pointers, and leaves the omitted fields unchanged.
+func UnmarshalArray(data []byte, requiredCount int, fields ...any) error {
+	var elements []cbor.RawMessage
+	err := Unmarshal(data, &elements)
+	if err == nil && (len(elements) < requiredCount || len(elements) > len(fields)) {
+		return errcode.New(errcode.Invalid, "an array has %d elements; expected %d to %d", len(elements), requiredCount, len(fields))
+	}
+	for index := 0; err == nil && index < len(elements); index++ {
+		err = Unmarshal(elements[index], fields[index])
+	}
+	return err
 }

@@ -105,9 +105,10 @@ func (c *Client) ListUploads(ctx context.Context, request catalog.ListUploadsReq
 // ListParts returns one page of the parts of an unfinished upload.
 func (c *Client) ListParts(ctx context.Context, request catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
 	type contents = pageContents[int, catalog.Part]
+	request.AcceptsAppended = true
 	return queryFullPage(ctx, c, catalog.PartsEndpoint, &request, pageFormat[catalog.ListPartsResponse, int, catalog.Part]{
 		limit: request.Limit, maxLimit: catalog.MaxListLimit,
-		getName: func(part *catalog.Part) int { return part.Segment.PartNumber },
+		getName: (*catalog.Part).GetNumber,
 		getContents: func(page *catalog.ListPartsResponse) contents {
 			return contents{entries: page.Parts, isTruncated: page.IsTruncated}
 		},
@@ -115,7 +116,7 @@ func (c *Client) ListParts(ctx context.Context, request catalog.ListPartsRequest
 			page.Parts, page.IsTruncated = from.entries, from.isTruncated
 		},
 	}, func(page *catalog.ListPartsResponse, limit int) {
-		request.AfterPartNumber, request.Limit = page.Parts[len(page.Parts)-1].Segment.PartNumber, limit
+		request.AfterPartNumber, request.Limit = page.Parts[len(page.Parts)-1].GetNumber(), limit
 	})
 }
 

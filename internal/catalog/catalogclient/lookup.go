@@ -38,6 +38,12 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 	}
 	request.Purpose |= flags
 	version, err := c.findVersion(c.startQuery(ctx), &request)
+	if errcode.GetCode(err) == errcode.Invalid && flags == 0 {
+		// The version may have a manifest, and the map be from before the end of the upgrade.
+		if clusterMap, _ := c.RefreshMap(ctx); clusterMap.HasFormat5() {
+			return c.LookupVersion(ctx, request)
+		}
+	}
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:
 		return nil, catalog.NewVersionLookupError(code, bucket, key, request.Version)

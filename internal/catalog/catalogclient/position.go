@@ -104,5 +104,5 @@ func (c *Client) getLookupFlags(ctx context.Context) (catalog.LookupPurpose, err
 			return 0, err
 		}
 	}
-	return catalog.WithKeyHistory, nil
+	return catalog.WithKeyHistory | catalog.WithSources, nil
 }

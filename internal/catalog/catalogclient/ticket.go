@@ -34,6 +34,9 @@ func attachTicket(ctx context.Context, call *call[catalog.Mutation, catalog.Muta
 	}
 	mutation := *call.request // Attempts in flight still read the previous request.
 	mutation.Ticket = ticket
+	if mutation.ExtendUpload != nil {
+		mutation.ExtendUpload = dropCancelledParts(ctx, *mutation.ExtendUpload)
+	}
 	call.request = &mutation
 	return nil
 }

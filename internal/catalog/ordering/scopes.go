@@ -51,6 +51,11 @@ func listAccesses(mutation *catalog.Mutation) []access {
 	case mutation.RegisterPart != nil:
 		record := &mutation.RegisterPart.Part.Record
 		return append(accesses, key.makeSharedAccess(), scope{target.Bucket, target.Key, record.Upload, record.PartNumber}.makeExclusiveAccess())
+	case mutation.ExtendUpload != nil:
+		for _, part := range mutation.ExtendUpload.Parts {
+			accesses = append(accesses, scope{target.Bucket, target.Key, mutation.ExtendUpload.Extent.Record.Upload, part.Number}.makeExclusiveAccess())
+		}
+		return append(accesses, key.makeSharedAccess())
 	case mutation.Delete != nil:
 		for _, deleted := range mutation.Delete.Targets {
 			accesses = append(accesses, scope{bucket: target.Bucket, key: deleted.Key}.makeExclusiveAccess())

@@ -126,6 +126,11 @@ func (s *Service) registerSegmentQueries() {
 		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
 			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) })), nil
 		})
+	registerQuery(s, catalog.SourcesEndpoint,
+		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
+		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]catalog.SegmentRecord, error) {
+			return new(view.GetSources(*ids, peer.CanRead)), nil
+		})
 	registerQuery(s, catalog.IndexEndpoint,
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrOperator(peer) },
 		func(view *queries.View, _ *identity.Peer, request *catalog.IndexRequest) (*catalog.IndexPage, error) {

@@ -20,7 +20,7 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 	}
 	version, err := readLinearizable(ctx, s, func(view *queries.View) (*catalog.Version, error) {
 		version, err := view.LookupVersion(request)
-		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err)
+		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err, version.CheckReadableBy(request.Purpose))
 	})
 	if err != nil {
 		return nil, err
@@ -81,7 +81,7 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
 func (s *Service) answerStampedLookup(view *queries.View, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
 	version, err := view.LookupVersion(request)
-	if err := s.checkLookupNotBlocked(view, request.Bucket, version); err != nil {
+	if err := cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), version.CheckReadableBy(request.Purpose)); err != nil {
 		return nil, err
 	}
 	if err != nil {

@@ -58,6 +58,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if s.controller.Load() == nil {
 		return nil, errNotServing
 	}
+	if mutation.UsesExtents() {
+		if err := s.getMap().RequireFormat5("an extent"); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
 		if err := s.host.CheckConfig(config); err != nil {

@@ -118,6 +118,10 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.CreateUpload(mutation.CreateUpload)
 	case mutation.RegisterPart != nil:
 		return t.RegisterPart(mutation.RegisterPart)
+	case mutation.ExtendUpload != nil:
+		return t.ExtendUpload(mutation.ExtendUpload)
+	case mutation.RenewStream != nil:
+		return t.RenewStream(mutation.RenewStream)
 	case mutation.CompleteUpload != nil:
 		return t.CompleteUpload(mutation.CompleteUpload)
 	case mutation.AbortUpload != nil:

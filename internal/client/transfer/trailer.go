@@ -4,12 +4,15 @@ import (
 	"encoding/binary"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/manifest"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 const (
-	trailerVersion = 1
+	// A trailer has manifestTrailerVersion only if it has a manifest.
+	plainTrailerVersion    = 1
+	manifestTrailerVersion = 2
 	// TrailerAlignment hides the exact length of the metadata.
 	TrailerAlignment  = 128
 	trailerSuffixSize = 4
@@ -32,6 +35,15 @@ type Trailer struct {
 	IsTruncated bool `cbor:"4,keyasint,omitempty"`
 	// PartTreeHash is the catalog.PartTree.Hash of a version with more than one page of parts.
 	PartTreeHash []byte `cbor:"5,keyasint,omitempty"`
+	// Manifest is set in the head of a version whose file bytes are in other segments. It replaces PartsHash and PartTreeHash.
+	Manifest *manifest.Root `cbor:"6,keyasint,omitempty"`
+}
+
+func (t *Trailer) selectVersion() int {
+	if t.Manifest != nil {
+		return manifestTrailerVersion
+	}
+	return plainTrailerVersion
 }
 
 func getTrailerLength(recordLength int) int {
@@ -40,7 +52,7 @@ func getTrailerLength(recordLength int) int {
 
 // EncodeTrailer returns the padded record, or errcode.ErrInvalid if it exceeds MaxTrailerLength.
 func EncodeTrailer(trailer Trailer) ([]byte, error) {
-	trailer.Version = trailerVersion
+	trailer.Version = trailer.selectVersion()
 	record := codec.Marshal(&trailer)
 	length := getTrailerLength(len(record))
 	if length > MaxTrailerLength {
@@ -66,7 +78,7 @@ func DecodeTrailer(encoded []byte) (Trailer, error) {
 	if codec.Unmarshal(encoded[:recordLength], &trailer) != nil {
 		return Trailer{}, errcode.New(errcode.Corrupt, "the sealed trailer is malformed")
 	}
-	if trailer.Version != trailerVersion {
+	if trailer.Version != trailer.selectVersion() {
 		return Trailer{}, errcode.New(errcode.Invalid, "trailer format version %d is not supported: upgrade this client", trailer.Version)
 	}
 	return trailer, nil

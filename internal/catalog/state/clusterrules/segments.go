@@ -13,9 +13,19 @@ import (
 
 // RegisterSegment adds a segment if its placement is writable and its acknowledgements satisfy the write rule.
 func (t *Rules) RegisterSegment(written *catalog.WrittenSegment) error {
-	record := &written.Record
+	return t.StoreWrittenSegment(written, t.Request.ShareLength)
+}
+
+// StoreWrittenSegment is RegisterSegment for shares of shareLength bytes. If the segment is a registered extent, it replaces the
+// shorter record and gives it a new sequence, so that coordinators see it again.
+func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength int64) error {
+	record, id := &written.Record, written.Record.Descriptor.ComputeID()
+	var shorter *schema.SegmentRecord
+	if record.Descriptor.IsExtent {
+		shorter = t.FindSegment(id)
+	}
 	placement := t.Cluster.Map.FindPlacement(record.Placement)
-	if placement == nil || placement.Successor != 0 {
+	if placement == nil || placement.Successor != 0 || shorter != nil && shorter.Record.Placement != placement.ID {
 		return errcode.New(errcode.Stale, "placement %d was replaced during the write; write again", record.Placement)
 	}
 	holders, possibleHolders := t.checkAcknowledgements(placement, written.Acknowledgements)
@@ -25,8 +35,16 @@ func (t *Rules) RegisterSegment(written *catalog.WrittenSegment) error {
 		}
 		return errcode.New(errcode.Stale, "%d acknowledgements from current disks do not satisfy the write rule at dimension %d; write again", holders.Count(), dimension)
 	}
-	registered := &schema.SegmentRecord{Record: *record, ShareLength: t.Request.ShareLength}
-	t.insertSegment(record.Descriptor.ComputeID(), registered, t.Config.CountShares()-holders.Count())
+	registered := &schema.SegmentRecord{Record: *record, ShareLength: shareLength}
+	if shorter != nil {
+		// The acknowledgements cover all rows, so they also confirm a restored extent.
+		t.exposeBeforeConfirmation(placement.ID)
+		t.removeIndexEntry(shorter)
+	}
+	t.insertSegment(id, registered, t.Config.CountShares()-holders.Count())
+	if shorter != nil {
+		t.moveExposure(placement.ID, shorter.Sequence, registered, nil)
+	}
 	if written.HasResentShares {
 		holders = mrlrc.ShareSet{}
 	}
@@ -121,7 +139,7 @@ func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, fro
 	t.insertSegment(id, record, missingCount)
 	leftGroups := slices.DeleteFunc(t.appendFormerTargets(slices.Clone(from.Groups), from.ID), to.HasGroup)
 	for _, group := range leftGroups {
-		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID})
+		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID, ShareLength: record.GetExtentLength()})
 	}
 	t.moveExposure(from.ID, oldSequence, record, leftGroups)
 }

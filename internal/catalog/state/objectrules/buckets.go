@@ -47,11 +47,13 @@ func (t *Rules) DeleteBucket(name string) error {
 	if err := t.recordBucketChange(name, 0, bucketTombstoneName); err != nil {
 		return err
 	}
-	prefix := schema.MakeBucketPrefix(schema.TableUpload, name)
-	for _, upload := range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-		t.discardUpload(bucket, upload)
+	for _, table := range []byte{schema.TableUpload, schema.TableStream} {
+		prefix := schema.MakeBucketPrefix(table, name)
+		for _, upload := range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+			t.discardUpload(bucket, upload)
+		}
 	}
-	prefix = schema.MakeBucketPrefix(schema.TableCompletedUpload, name)
+	prefix := schema.MakeBucketPrefix(schema.TableCompletedUpload, name)
 	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
 	prefix = schema.MakeBucketPrefix(schema.TableDestroyedPeriods, name)
 	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))

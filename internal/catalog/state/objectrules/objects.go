@@ -7,7 +7,18 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
+// CommitVersion ends a stream also if it refuses it, unless the writer can repeat the commit with a new head or extent.
 func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
+	err := t.applyCommit(request)
+	if request.Manifest != nil && err != nil && !t.Result.IsProvisional && errcode.GetCode(err) != errcode.Stale {
+		if stream, findErr := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record)); findErr == nil {
+			t.discardStream(stream)
+		}
+	}
+	return err
+}
+
+func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	head := &request.Head.Record
 	bucket, err := t.GetBucketRecord(head.Descriptor.Bucket)
 	if err != nil {
@@ -16,6 +27,12 @@ func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
 	previous := t.findReplacedObject(bucket, request.Key, request.Condition)
 	object := schema.NewObjectRecord(head)
 	object.WriteDuration = request.WriteDuration
+	var stream *schema.UploadRecord
+	if request.Manifest != nil {
+		if stream, err = t.prepareStreamCommit(request, object); err != nil {
+			return err
+		}
+	}
 	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
@@ -28,6 +45,10 @@ func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
 	}
 	if err := t.RegisterSegment(&request.Head); err != nil {
 		return err
+	}
+	if stream != nil {
+		t.DeleteRecord(stream.MakeKey())
+		t.storeSources(stream, object, request.Manifest)
 	}
 	t.replaceObject(bucket, request.Key, previous, object, request.Condition)
 	return nil

@@ -13,7 +13,9 @@ import (
 )
 
 // PurgeTables are the tables that refer to a key, in the order in which a purge visits them.
-var PurgeTables = []byte{schema.TablePurged, schema.TableUpload, schema.TableHistory, schema.TableObject, schema.TableRetired, schema.TableCompletedUpload}
+var PurgeTables = []byte{
+	schema.TablePurged, schema.TableUpload, schema.TableStream, schema.TableHistory, schema.TableObject, schema.TableRetired, schema.TableCompletedUpload,
+}
 
 // purgeStep removes up to catalog.MaxDeleteCount records.
 type purgeStep struct {
@@ -59,7 +61,7 @@ func (s *purgeStep) purgeTable(table byte) {
 				s.DeclarePurged(id)
 			}
 		})
-	case schema.TableUpload:
+	case schema.TableUpload, schema.TableStream:
 		purgeRecords(s, table, func(_ []byte, upload *schema.UploadRecord) {
 			s.discardUpload(s.bucket, upload)
 			s.addPurgeMarker(s.bucket, upload.Upload.Key)

@@ -1,6 +1,8 @@
 package objectrules
 
 import (
+	"time"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
@@ -11,7 +13,11 @@ import (
 // retireSegments schedules the death of a segment of key and of the parts in partList, which may be 0. Until then they stay
 // in the per-placement index, so reads in progress and repair continue. In a purge, they die at the next tick.
 func (t *Rules) retireSegments(bucket, key string, id segment.ID, partList uint64) {
-	dueAt, retirement := t.GetRetentionEnd(), &schema.Task{Segment: id, PartList: partList, RetiredAt: t.Counters.Clock}
+	t.retireSegmentsAt(t.GetRetentionEnd(), bucket, key, id, partList)
+}
+
+func (t *Rules) retireSegmentsAt(dueAt time.Duration, bucket, key string, id segment.ID, partList uint64) {
+	retirement := &schema.Task{Segment: id, PartList: partList, RetiredAt: t.Counters.Clock}
 	switch {
 	case t.Request != nil && t.Request.Mutation.Purge != nil:
 		dueAt, retirement.Bucket, retirement.Key = t.Counters.Clock, bucket, key
@@ -54,9 +60,12 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 	}
 	if due.PartList != 0 {
 		for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, due.PartList, 0) {
-			t.UnregisterSegment(part.ID, t.RequireSegment(part.ID), isPurged)
+			// The task of a stream names one of the list's extents.
+			if part.Appended == nil && part.ID != due.Segment {
+				t.UnregisterSegment(part.ID, t.RequireSegment(part.ID), isPurged)
+				markDead(part.ID)
+			}
 			t.DeleteRecord(key)
-			markDead(part.ID)
 			if budget--; budget == 0 {
 				return 0
 			}

@@ -3,10 +3,12 @@ package objectrules
 import (
 	"cmp"
 	"encoding/hex"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -17,7 +19,7 @@ func (t *Rules) CreateUpload(request *catalog.CreateUploadRequest) error {
 	if err != nil {
 		return err
 	}
-	if _, err := t.GetUpload(reference); err == nil {
+	if _, err := t.GetUpload(reference); err == nil || t.FindStream(reference) != nil {
 		return errcode.New(errcode.Exists, "upload %x of key %q already exists", reference.ID, reference.Key)
 	}
 	if bucket.UploadCount >= catalog.MaxUploadCount {
@@ -56,14 +58,20 @@ func (t *Rules) RegisterPart(request *catalog.RegisterPartRequest) error {
 		return err
 	}
 	if isReplacement {
-		t.countPart(upload, &previous, -1)
-		t.retireSegments(reference.Bucket, reference.Key, previous.ID, 0)
+		t.releasePart(upload, &previous)
 	}
 	t.countPart(upload, part, +1)
 	t.StoreRecord(key, part)
 	t.StoreRecord(schema.MakeUploadKey(schema.TableUpload, reference), upload)
 	t.Result.Time = part.ModifiedAt
 	return nil
+}
+
+// releasePart precedes the replacement of part. The rows of an appended part stay in their extents. The caller stores upload.
+func (t *Rules) releasePart(upload *schema.UploadRecord, part *schema.PartRecord) {
+	if t.countPart(upload, part, -1); part.Appended == nil {
+		t.retireSegments(upload.Upload.Bucket, upload.Upload.Key, part.ID, 0)
+	}
 }
 
 func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
@@ -84,8 +92,11 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	if request.RecordsWriteDuration {
 		object.WriteDuration = t.Counters.Time.ToTime().Sub(upload.Upload.CreatedAt.ToTime())
 	}
-	selected, unselected, err := t.SelectParts(object, request.Parts)
+	selected, err := t.SelectParts(object, request.Parts)
 	if err != nil {
+		return err
+	}
+	if err := t.checkPartSources(upload, object, selected, request.Manifest); err != nil {
 		return err
 	}
 	if err := t.checkPartsConfirmed(selected); err != nil {
@@ -98,41 +109,60 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	if err := t.RegisterSegment(&request.Head); err != nil {
 		return err
 	}
-	for _, number := range unselected {
-		var part schema.PartRecord
-		key := schema.MakeKey(schema.TablePart, upload.PartList, number)
-		t.RequireRecord(key, &part)
-		t.DeleteRecord(key)
-		t.retireSegments(bucket.Name, request.Upload.Key, part.ID, 0)
-	}
-	if catalog.HasPages(head.Descriptor, len(selected)) {
-		t.storePages(object, selected)
+	if request.Manifest != nil {
+		t.storeSources(upload, object, request.Manifest)
+	} else {
+		t.keepParts(upload, object, selected, head)
 	}
 	t.removeUpload(bucket, upload, 0)
 	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.GetSummary(), PartsHash: partsHash}
-	upload.Upload.Completion.PartIDsHash = new(t.HashPartIDs(selected))
-	upload.Upload.Metadata, upload.Charges = catalog.SegmentRecord{}, nil
+	upload.Upload.Completion.PartIDsHash = new(queries.HashPartIDs(selected))
+	upload.Upload.Metadata, upload.Charges, upload.ExtentCount = catalog.SegmentRecord{}, nil, 0
 	t.StoreRecord(completedKey, upload)
 	return nil
 }
 
+// keepParts makes the upload's part list that of object, whose head has no manifest.
+func (t *Rules) keepParts(upload *schema.UploadRecord, object *schema.ObjectRecord, selected []catalog.Part, head *catalog.SegmentRecord) {
+	summaries, isSelected := make([]catalog.PartSummary, len(selected)), map[segment.ID]bool{}
+	for index, part := range selected {
+		summaries[index] = catalog.PartSummary{ID: part.Segment.Descriptor.ComputeID(), Number: part.GetNumber(), DataLength: part.GetSize()}
+		isSelected[summaries[index].ID] = true
+	}
+	for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, upload.PartList, 0) {
+		if !isSelected[part.ID] {
+			t.dropPartRecord(upload, key, part)
+		}
+	}
+	if catalog.HasPages(head.Descriptor, len(selected)) {
+		t.storePages(object, summaries)
+	}
+}
+
+// dropPartRecord removes an entry of upload's part list that the new version does not use.
+func (t *Rules) dropPartRecord(upload *schema.UploadRecord, key []byte, part *schema.PartRecord) {
+	if t.DeleteRecord(key); part.Appended == nil {
+		t.retireSegments(upload.Upload.Bucket, upload.Upload.Key, part.ID, 0)
+	}
+}
+
 // checkPartsConfirmed defers a completion after a restore, whose lost history may have erased the shares of parts.
-func (t *Rules) checkPartsConfirmed(parts []catalog.PartSummary) error {
+func (t *Rules) checkPartsConfirmed(parts []catalog.Part) error {
 	if !t.Cluster.WasRestored {
 		return nil
 	}
 	for _, part := range parts {
-		if t.IsUnconfirmed(t.RequireSegment(part.ID)) {
+		if slices.ContainsFunc(part.ListSources(), func(id segment.ID) bool { return t.IsUnconfirmed(t.RequireSegment(id)) }) {
 			return t.DeferRequest(errcode.Unavailable,
-				"since its restore or recovery, the catalog has not found enough shares of part %d; try again later, or upload that part again", part.Number)
+				"since its restore or recovery, the catalog has not found enough shares of part %d; try again later, or upload that part again", part.GetNumber())
 		}
 	}
 	return nil
 }
 
 func (t *Rules) AbortUpload(reference *catalog.UploadReference) error {
-	bucket, upload, err := t.GetUnfinishedUpload(reference)
+	bucket, upload, err := t.GetUploadOrStream(reference)
 	if err != nil {
 		return err
 	}
@@ -142,8 +172,12 @@ func (t *Rules) AbortUpload(reference *catalog.UploadReference) error {
 
 // ExpireUpload aborts an upload, or forgets that it completed, unless its ID has been reused since.
 func (t *Rules) ExpireUpload(reference *catalog.UploadReference, partList uint64) {
-	if bucket, upload, err := t.GetUnfinishedUpload(reference); err == nil && upload.PartList == partList {
-		t.discardUpload(bucket, upload)
+	if bucket, upload, err := t.GetUploadOrStream(reference); err == nil && upload.PartList == partList {
+		if upload.Stream != nil && upload.Stream.ExpiresAt > t.Counters.Clock {
+			t.ScheduleTask(upload.Stream.ExpiresAt, &schema.Task{Upload: reference, PartList: partList})
+		} else {
+			t.discardUpload(bucket, upload)
+		}
 	}
 	var completed schema.UploadRecord
 	if key := schema.MakeUploadKey(schema.TableCompletedUpload, reference); t.LoadRecord(key, &completed) && completed.PartList == partList {
@@ -152,6 +186,10 @@ func (t *Rules) ExpireUpload(reference *catalog.UploadReference, partList uint64
 }
 
 func (t *Rules) discardUpload(bucket *schema.BucketRecord, upload *schema.UploadRecord) {
+	if upload.Stream != nil {
+		t.discardStream(upload)
+		return
+	}
 	t.removeUpload(bucket, upload, upload.PartList)
 	t.AppendAudit(catalog.AuditAbortUpload, bucket.Name, upload.Upload.Key, hex.EncodeToString(upload.Upload.ID[:]))
 }

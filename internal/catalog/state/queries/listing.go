@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -133,12 +134,10 @@ func (v *View) ListReducedObjects(request *catalog.ListRequest, fullDimension in
 	}
 	response, segmentCount := &catalog.ListResponse{IsTruncated: page.IsTruncated, NextStartAfter: page.NextStartAfter}, 0
 	for _, object := range page.Objects {
-		version, err := v.GetVersion(request.Bucket, object.Key)
-		if err != nil {
-			return nil, err
-		}
-		segments := append(version.Parts, version.Head)
-		if slices.ContainsFunc(segments, func(record catalog.SegmentRecord) bool { return record.Descriptor.Dimension < fullDimension }) {
+		record := new(schema.ObjectRecord)
+		v.RequireRecord(schema.MakeObjectKey(request.Bucket, object.Key), record)
+		segments := append(slices.Collect(v.ScanListedSegments(record.PartList)), record.Head)
+		if slices.ContainsFunc(segments, func(id segment.ID) bool { return v.RequireSegment(id).Record.Descriptor.Dimension < fullDimension }) {
 			response.Objects = append(response.Objects, object)
 		}
 		if segmentCount += len(segments); segmentCount >= catalog.MaxSegmentBatchSize {

@@ -71,6 +71,8 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 		return isConditional(mutation.CompleteUpload.Condition) || v.IsRestoredUpload(&mutation.CompleteUpload.Upload)
 	case mutation.RegisterPart != nil:
 		return v.IsRestoredUpload(MakeUploadReference(mutation.RegisterPart.Key, &mutation.RegisterPart.Part.Record))
+	case mutation.ExtendUpload != nil:
+		return len(mutation.ExtendUpload.Parts) > 0 && v.IsRestoredUpload(mutation.ExtendUpload.GetUpload())
 	case mutation.AbortUpload != nil:
 		return v.IsRestoredUpload(mutation.AbortUpload)
 	case mutation.Delete != nil:
@@ -88,6 +90,6 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 }
 
 func (v *View) IsRestoredUpload(reference *catalog.UploadReference) bool {
-	_, upload, err := v.GetUnfinishedUpload(reference)
-	return err == nil && upload.Upload.Metadata.Descriptor.UploadEpoch < v.GetCluster().GetProtectedEpochEnd()
+	_, upload, err := v.GetUploadOrStream(reference)
+	return err == nil && upload.GetFirstEpoch() < v.GetCluster().GetProtectedEpochEnd()
 }

@@ -8,8 +8,12 @@ import (
 
 // selectVersionParts adds the parts of object that selection asks for to version.
 func (v *View) selectVersionParts(version *catalog.Version, object *schema.ObjectRecord, selection catalog.PartSelection) {
-	switch {
-	case object.PartList == 0 || selection.KnownVersion != nil && *selection.KnownVersion == version.ID:
+	switch isKnown := selection.KnownVersion != nil && *selection.KnownVersion == version.ID; {
+	case object.HasManifest && isKnown:
+		version.Sources = new(catalog.VersionSources)
+	case object.HasManifest:
+		version.Sources = &catalog.VersionSources{Records: v.listVersionParts(object.PartList, 1, catalog.MaxLookupSourceCount), Hint: object.Hint}
+	case object.PartList == 0 || isKnown:
 	case selection.IsPartial && catalog.HasPages(version.Head.Descriptor, object.PartCount):
 		version.Pages = v.ListPages(object.Head, selection.Range.GetStart(object.Size), selection.Range.Length)
 	default:
@@ -42,7 +46,7 @@ func (v *View) ListPages(head segment.ID, offset, length int64) []catalog.PartPa
 
 // listVersionParts returns up to maxCount parts from firstNumber on.
 func (v *View) listVersionParts(partList uint64, firstNumber, maxCount int) []catalog.SegmentRecord {
-	parts := make([]catalog.SegmentRecord, 0, maxCount)
+	parts := []catalog.SegmentRecord{}
 	for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, partList, uint64(firstNumber-1)) {
 		if parts = append(parts, v.RequireSegment(part.ID).Record); len(parts) == maxCount {
 			break

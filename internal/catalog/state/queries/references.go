@@ -15,9 +15,9 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 	// addReference reports whether the page has room for more.
 	addReference := func(key []byte, reference catalog.SegmentReference, first segment.ID, partList uint64) bool {
 		reference.Segments = []segment.ID{first}
-		if partList != 0 {
-			for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, partList, 0) {
-				reference.Segments = append(reference.Segments, part.ID)
+		for id := range v.ScanListedSegments(partList) {
+			if id != first {
+				reference.Segments = append(reference.Segments, id)
 			}
 		}
 		page.References, segmentCount = append(page.References, reference), segmentCount+len(reference.Segments)
@@ -27,7 +27,14 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 		return page.NextCursor == nil
 	}
 	getStart := func(prefix []byte) []byte { return slices.MaxFunc([][]byte{prefix, request.Cursor}, bytes.Compare) }
-	prefix := schema.MakeBucketPrefix(schema.TableObject, request.Bucket)
+	// The tables are in the order of their keys.
+	prefix := schema.MakeBucketPrefix(schema.TableStream, request.Bucket)
+	for key, record := range ScanRecords[schema.UploadRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
+		if !addReference(key, catalog.SegmentReference{Key: record.Upload.Key, Upload: &record.Upload.ID}, record.Stream.FirstExtent, record.PartList) {
+			return page
+		}
+	}
+	prefix = schema.MakeBucketPrefix(schema.TableObject, request.Bucket)
 	for key, object := range ScanRecords[schema.ObjectRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
 		if !addReference(key, catalog.SegmentReference{Key: string(key[len(prefix):])}, object.Head, object.PartList) {
 			return page

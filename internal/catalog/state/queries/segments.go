@@ -19,6 +19,17 @@ func (v *View) GetSegmentPlacements(ids []segment.ID, isVisible func(bucket stri
 	return placements
 }
 
+// GetSources returns the record of each segment. It is zero for one that is not registered, or whose bucket isVisible does not accept.
+func (v *View) GetSources(ids []segment.ID, isVisible func(bucket string) bool) []catalog.SegmentRecord {
+	records := make([]catalog.SegmentRecord, len(ids))
+	for index, id := range ids {
+		if found := v.FindSegment(id); found != nil && isVisible(found.Record.Descriptor.Bucket) {
+			records[index] = found.Record
+		}
+	}
+	return records
+}
+
 // ListPlacementSegments returns one page of the per-placement index.
 func (v *View) ListPlacementSegments(request *catalog.IndexRequest) *catalog.IndexPage {
 	page, limit := &catalog.IndexPage{Totals: v.GetPlacementTotals(request.Placement)}, clampLimit(request.Limit, catalog.MaxSegmentBatchSize)

@@ -46,7 +46,9 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 	for index, share := range request.Shares {
 		statement := &statements[index]
 		statement.ID = share.ID
-		switch record := v.FindSegment(share.ID); {
+		record := v.FindSegment(share.ID)
+		statement.ShareLength = record.GetExtentLength()
+		switch {
 		case record == nil:
 			statement.State = v.classifyUnregistered(cluster, share)
 		case slices.Contains(ListHoldingGroups(&cluster.Map, record.Record.Placement), request.Group):

@@ -36,11 +36,11 @@ func (v *View) ListSupersededSegments() *catalog.SupersededSegments {
 		if !addSegment(scheduled.Segment) {
 			break
 		}
-		if scheduled.Upload != nil || scheduled.PartList == 0 {
+		if scheduled.Upload != nil {
 			continue
 		}
-		for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, scheduled.PartList, 0) {
-			if !addSegment(part.ID) {
+		for id := range v.ScanListedSegments(scheduled.PartList) {
+			if !addSegment(id) {
 				return result
 			}
 		}

@@ -28,11 +28,12 @@ const (
 	TableUsage            = 'l' // lab -> catalog.Usage
 	TableObject           = 'o' // bucket, 0, key -> ObjectRecord
 	TablePage             = 'g' // head segment ID, end offset, page index -> PageRecord
-	TablePart             = 'p' // part list, part number -> PartRecord
+	TablePart             = 'p' // part list, part number or MakeExtentKey's number -> PartRecord
 	TableQueue            = 'q' // due time, sequence -> Task
 	TableResult           = 'r' // upload epoch, caller, 0, nonce -> catalog.MutationResult
 	TableSegment          = 's' // segment ID -> SegmentRecord
 	TableUpload           = 'u' // bucket, 0, shifted key, 0, upload ID -> UploadRecord
+	TableStream           = 'J' // like TableUpload, for the uploads of streams
 	TableCertificate      = 't' // subject -> catalog.PublishedCertificate
 	TableBlockedBucket    = 'B' // bucket, or AllBuckets -> true
 	TableDeadLogBounds    = 'D' // group -> DeadLogBounds

@@ -25,6 +25,9 @@ type ObjectRecord struct {
 	History   catalog.KeyHistory
 	// PendingMoveCount counts the copies with catalog.Condition.MayStartMove for which no delete has been refused yet.
 	PendingMoveCount int
+	// HasManifest means that Head seals a manifest, and that PartList holds the version's sources. Hint is its layout hint.
+	HasManifest bool
+	Hint        []byte
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -49,6 +52,8 @@ type versionedObject struct {
 	HasAmbiguousDate bool                `cbor:"6,keyasint,omitempty"`
 	ChangedAt        catalog.Position    `cbor:"7,keyasint,omitempty"`
 	PendingMoveCount int                 `cbor:"8,keyasint,omitempty"`
+	HasManifest      bool                `cbor:"9,keyasint,omitempty"`
+	Hint             []byte              `cbor:"10,keyasint,omitempty"`
 	catalog.KeyHistory
 }
 
@@ -66,11 +71,12 @@ func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
-	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
-		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History,
+		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
+		r.HasManifest, r.Hint, r.History,
 	}), nil
 }
 
@@ -84,5 +90,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	err := codec.Unmarshal(data, &stored)
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
+	r.HasManifest, r.Hint = stored.HasManifest, stored.Hint
 	return err
 }

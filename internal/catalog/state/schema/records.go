@@ -123,13 +123,10 @@ type UploadRecord struct {
 	Upload   catalog.Upload
 	PartList uint64
 	Charges  []Charge
-}
-
-type PartRecord struct {
-	_          struct{} `cbor:",toarray"`
-	ID         segment.ID
-	ModifiedAt catalog.Timestamp
-	Charge     Charge
+	// ExtentCount counts the extents in PartList.
+	ExtentCount int `cbor:",omitempty"`
+	// Stream is set in TableStream. Such an upload has no metadata segment, no parts and no charges.
+	Stream *StreamRecord `cbor:",omitempty"`
 }
 
 // Task is an entry of the queue. It expires an upload or a bucket's kept versions, or ends a retention.

@@ -1,0 +1,189 @@
+package catalog
+
+import (
+	"cmp"
+	"crypto/sha256"
+
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// Limits of extents and manifests.
+const (
+	// MaxExtentRowCount is the most rows of an extent.
+	MaxExtentRowCount = 1 << 24
+	// MaxPieceCount is the most pieces in one ExtendUploadRequest, and so in one part.
+	MaxPieceCount = 1 << 15
+	// MaxSourceCount is the most sources of a version, and the most extents of an upload.
+	MaxSourceCount = 2 * MaxPartCount
+	// MaxLookupSourceCount is the most sources in the answer to a lookup. SourcesEndpoint returns the others.
+	MaxLookupSourceCount = 32
+	// MaxHintLength is the longest layout hint, in bytes.
+	MaxHintLength = 512
+)
+
+// SourcesEndpoint returns the record of each segment, or a zero one for a segment that is dead or that the caller may not read.
+var SourcesEndpoint = newEndpoint[[]segment.ID, []SegmentRecord](0x2c0, transport.Interactive)
+
+// Piece locates consecutive bytes of a part in an extent. Only a part's last piece has a trailer.
+type Piece struct {
+	_                         struct{} `cbor:",toarray"`
+	Extent                    segment.ID
+	FirstRow, RowCount        int64
+	DataLength, TrailerLength int64
+}
+
+// AppendedPart is one attempt of a part, whose bytes are in extents. A stream is one part with the number 0.
+type AppendedPart struct {
+	_      struct{} `cbor:",toarray"`
+	Number int
+	Salt   segment.Salt
+	// Pieces are in the order of the part's bytes.
+	Pieces []Piece
+}
+
+// ComputeID returns the part's ETag, which covers every field.
+func (p *AppendedPart) ComputeID() Tag {
+	hash := sha256.Sum256(append([]byte("coset appended part v1"), codec.Marshal(p)...))
+	return Tag(hash[:])
+}
+
+// GetSize returns the file bytes of the part.
+func (p *AppendedPart) GetSize() (size int64) {
+	for _, piece := range p.Pieces {
+		size += piece.DataLength
+	}
+	return size
+}
+
+// ExtendUploadRequest raises the committed length of an extent of the upload Extent.Record.Upload, and records the parts that end
+// within that length. The first request for an extent registers it, and a refusal of that one makes the extent dead. A later refusal
+// has no effect. Requests may overtake each other, because the length never falls.
+type ExtendUploadRequest struct {
+	Key string `cbor:"1,keyasint"`
+	// Extent has no lengths and no part number. Its acknowledgements are those of the servers that have synced RowCount rows.
+	Extent   WrittenSegment `cbor:"2,keyasint"`
+	RowCount int64          `cbor:"3,keyasint"`
+	// Parts replace earlier parts with their numbers, in order. Their pieces may be in any extent of the upload. A stream has none.
+	Parts []AppendedPart `cbor:"4,keyasint,omitempty"`
+	// StartsStream creates the upload, as a stream's, unless it exists. It must not be set once a request of the upload has succeeded.
+	// Such an upload ends when it has been neither extended nor renewed for topology.Timing.GetAbandonTimeout.
+	StartsStream bool `cbor:"5,keyasint,omitempty"`
+}
+
+// GetUpload returns the upload that the request extends.
+func (r *ExtendUploadRequest) GetUpload() *UploadReference {
+	return &UploadReference{Bucket: r.Extent.Record.Descriptor.Bucket, Key: r.Key, ID: r.Extent.Record.Upload}
+}
+
+// PartOutcome is the result for one part of an ExtendUploadRequest: errcode.OK, or errcode.InvalidPart if a piece is outside the
+// committed rows of the upload's extents.
+type PartOutcome struct {
+	_    struct{} `cbor:",toarray"`
+	ID   Tag
+	Code errcode.Code
+}
+
+// SourceUse names a source of a version.
+type SourceUse struct {
+	_  struct{} `cbor:",toarray"`
+	ID segment.ID
+	// RowCount is the end of the last row that the version uses of an extent. It is 0 for any other segment.
+	RowCount int64
+}
+
+// ManifestSummary is what a commit tells the catalog of the manifest that its head seals.
+type ManifestSummary struct {
+	// Size is the number of file bytes.
+	Size int64 `cbor:"1,keyasint"`
+	// Sources are distinct, and must belong to the upload Head.Record.Upload. The upload's other extents die.
+	Sources []SourceUse `cbor:"2,keyasint"`
+	// Hint is the layout hint. The catalog does not interpret it.
+	Hint []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// VersionSources is the part of a lookup's answer that only a version with a manifest has.
+type VersionSources struct {
+	// Records holds the first MaxLookupSourceCount sources, unless the lookup names the version as known. The DataLength of an extent is the
+	// payload size of its committed rows.
+	Records []SegmentRecord `cbor:"1,keyasint,omitempty"`
+	Hint    []byte          `cbor:"2,keyasint,omitempty"`
+}
+
+// CheckReadableBy returns the refusal of a lookup with the given purpose if its client cannot read the version, which may be nil.
+func (v *Version) CheckReadableBy(purpose LookupPurpose) error {
+	if v != nil && v.Sources != nil && purpose&WithSources == 0 {
+		return NewUpgradeClientError("the version")
+	}
+	return nil
+}
+
+// NewUpgradeClientError returns the refusal for a client of release 0.4.0 that asks for subject, which is stored in extents.
+func NewUpgradeClientError(subject string) error {
+	return errcode.New(errcode.Invalid, "%s is stored in extents, which release 0.4.0 cannot read; upgrade this client or gateway", subject)
+}
+
+// UsesExtents reports whether the mutation needs format 5 for its extents. Voters of release 0.4.0 would ignore a manifest.
+func (m *Mutation) UsesExtents() bool {
+	return m.ExtendUpload != nil || m.RenewStream != nil || m.Commit != nil && m.Commit.Manifest != nil ||
+		m.CompleteUpload != nil && m.CompleteUpload.Manifest != nil
+}
+
+func (r *ExtendUploadRequest) validate(config *topology.Config) error {
+	record := &r.Extent.Record
+	if !record.Descriptor.IsExtent || r.StartsStream && len(r.Parts) > 0 {
+		return newInvalidError("only an extent can be extended, and a stream has no parts")
+	}
+	pieceCount := 0
+	for _, part := range r.Parts {
+		pieceCount += len(part.Pieces)
+		if err := cmp.Or(checkRange("part number", part.Number, 1, MaxPartCount), part.validatePieces()); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ValidateKey(r.Key), r.Extent.validateLimits(config, 0), checkRange("piece count", pieceCount, 0, MaxPieceCount),
+		checkRange("data length of an extent", record.DataLength, 0, 0), checkRange("trailer length of an extent", record.TrailerLength, 0, 0),
+		checkRange("row count", r.RowCount, 1, MaxExtentRowCount))
+}
+
+func (p *AppendedPart) validatePieces() error {
+	for index, piece := range p.Pieces {
+		sealed := segment.Piece{FirstRow: piece.FirstRow, DataLength: piece.DataLength, TrailerLength: piece.TrailerLength, IsLast: index == len(p.Pieces)-1}
+		if err := cmp.Or(sealed.Validate(), checkRange("row count of a piece", piece.RowCount, 1, MaxExtentRowCount)); err != nil {
+			return err
+		}
+	}
+	return checkRange("piece count of a part", len(p.Pieces), 1, MaxPieceCount)
+}
+
+// validate accepts nil.
+func (s *ManifestSummary) validate() error {
+	if s == nil {
+		return nil
+	}
+	isListed := make(map[segment.ID]bool, len(s.Sources))
+	for _, source := range s.Sources {
+		if isListed[source.ID] || source.RowCount < 0 {
+			return newInvalidError("source %s is listed twice, or has the row count %d", source.ID, source.RowCount)
+		}
+		isListed[source.ID] = true
+	}
+	return cmp.Or(checkRange("size", s.Size, 0, MaxPartCount*MaxDataLength), checkRange("source count", len(s.Sources), 1, MaxSourceCount),
+		checkRange("length of the layout hint", len(s.Hint), 0, MaxHintLength))
+}
+
+func (r *CommitRequest) validate(config *topology.Config) error {
+	if last, head := r.LastExtension, &r.Head.Record; last != nil {
+		if r.Manifest == nil || len(last.Parts) > 0 || last.Extent.Record.Descriptor.Writer != head.Descriptor.Writer ||
+			*last.GetUpload() != (UploadReference{Bucket: head.Descriptor.Bucket, Key: r.Key, ID: head.Upload}) {
+			return newInvalidError("the last extension of a commit must be of the head's stream and writer")
+		}
+		if err := last.validate(config); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ValidateKey(r.Key), r.Head.validate(config, 0), r.Manifest.validate())
+}

@@ -1,0 +1,87 @@
+package objectrules
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// prepareStreamCommit applies the request's last extension, checks its sources, and gives object its size and charge.
+func (t *Rules) prepareStreamCommit(request *catalog.CommitRequest, object *schema.ObjectRecord) (*schema.UploadRecord, error) {
+	if request.LastExtension != nil {
+		if err := t.ExtendUpload(request.LastExtension); err != nil {
+			return nil, err
+		}
+	}
+	stream, err := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record))
+	if err != nil {
+		return nil, err
+	}
+	var capacity, maxRowSize int64
+	for _, source := range request.Manifest.Sources {
+		extent := t.FindExtent(stream, source.ID)
+		if extent == nil || source.RowCount > extent.GetRowCount() {
+			return nil, errcode.New(errcode.UploadNotFound, "the catalog does not have %d rows of extent %s; write the key again", source.RowCount, source.ID)
+		}
+		if t.Cluster.WasRestored && t.IsUnconfirmed(extent) {
+			return nil, t.DeferRequest(errcode.Unavailable, "since its restore or recovery, the catalog has not found enough shares of extent %s", source.ID)
+		}
+		capacity, maxRowSize = capacity+extent.Record.DataLength, max(maxRowSize, extent.Record.DataLength/extent.GetRowCount())
+	}
+	if object.Size = request.Manifest.Size; object.Size > capacity {
+		return nil, errcode.New(errcode.Invalid, "the version has %d bytes, but its extents hold only %d", object.Size, capacity)
+	}
+	// The padding of a row for each extent is free, and dead rows are not.
+	object.Charges[0].Bytes = max(object.Size, capacity-maxRowSize*int64(len(request.Manifest.Sources)))
+	return stream, nil
+}
+
+// checkPartSources requires that summary, which may be nil, describes exactly parts. It charges object for their extents.
+func (t *Rules) checkPartSources(upload *schema.UploadRecord, object *schema.ObjectRecord, parts []catalog.Part, summary *catalog.ManifestSummary) error {
+	if summary == nil {
+		if slices.ContainsFunc(parts, func(part catalog.Part) bool { return part.Appended != nil }) {
+			return catalog.NewUpgradeClientError("a part of the upload")
+		}
+		return nil
+	}
+	isUsed := map[segment.ID]bool{}
+	for _, part := range parts {
+		for _, id := range part.ListSources() {
+			isUsed[id] = true
+		}
+	}
+	if summary.Size != object.Size || len(summary.Sources) != len(isUsed) ||
+		slices.ContainsFunc(summary.Sources, func(source catalog.SourceUse) bool { return !isUsed[source.ID] }) {
+		return errcode.New(errcode.Invalid, "the manifest's size or sources differ from those of the selected parts")
+	}
+	for _, source := range summary.Sources {
+		if extent := t.FindExtent(upload, source.ID); extent != nil {
+			object.Charges = queries.AddCharge(object.Charges, extent.Record.Descriptor.Writer, extent.Record.DataLength)
+		}
+	}
+	for index := range object.Charges {
+		object.Charges[index].Bytes = max(0, object.Charges[index].Bytes)
+	}
+	return nil
+}
+
+// storeSources replaces the part list of upload by the source list of object. That erases the salts of all parts from the catalog.
+func (t *Rules) storeSources(upload *schema.UploadRecord, object *schema.ObjectRecord, summary *catalog.ManifestSummary) {
+	object.PartList, object.HasManifest, object.Hint = t.AllocateSequence(), true, summary.Hint
+	isSource := map[segment.ID]bool{}
+	for index, source := range summary.Sources {
+		isSource[source.ID] = true
+		t.StoreRecord(schema.MakeKey(schema.TablePart, object.PartList, uint64(index+1)), &schema.PartRecord{ID: source.ID})
+	}
+	for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, upload.PartList, 0) {
+		if isSource[part.ID] {
+			t.DeleteRecord(key)
+		} else {
+			t.dropPartRecord(upload, key, part)
+		}
+	}
+}
