@@ -90,7 +90,7 @@ func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]
 		ExtKeyUsage:  []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	template.URIs = append(template.URIs, peer.encodeClaims())
-	if peer.IsServer() {
+	if peer.Kind == Server {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
 	leaf, err := x509.CreateCertificate(rand.Reader, template, a.chain[0], publicKey, a.key)

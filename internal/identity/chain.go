@@ -60,9 +60,9 @@ func extendChain(chain [][]byte, crossCertificates []*x509.Certificate) [][]byte
 // getServerCertificate returns the process's certificate with the cross-certificates back to the newest CA that the client trusts,
 // which is the last label of hello.ServerName.
 func (c *Credentials) getServerCertificate(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
-	own, crossCertificates := c.getKeyPair().certificate, c.trust.Load().crossCertificates
+	own, crossCertificates := c.getKeyPair().getPresentedCertificate(), c.trust.Load().crossCertificates
 	trusted := hello.ServerName[strings.LastIndex(hello.ServerName, ".")+1:]
 	index := slices.IndexFunc(crossCertificates, func(certificate *x509.Certificate) bool { return certificate.Issuer.CommonName == trusted })
 	own.Certificate = extendChain(own.Certificate, crossCertificates[:index+1])
-	return &own, nil
+	return own, nil
 }

@@ -33,7 +33,7 @@ func (p *Peer) encodeClaims() *url.URL {
 	}
 	query.Set(temporaryClaim, strconv.FormatBool(p.IsTemporary))
 	query.Set(withdrawalsClaim, strings.Trim(fmt.Sprint(p.Withdrawals[max(0, len(p.Withdrawals)-maxListedWithdrawalCount):]), "[]"))
-	if p.IsServer() {
+	if p.Kind == Server {
 		query = url.Values{"zone": {strconv.Itoa(p.Zone)}}
 	}
 	if p.PreviousGrants != nil {

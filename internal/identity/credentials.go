@@ -2,6 +2,7 @@ package identity
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ type keyPair struct {
 	certificate tls.Certificate
 	self        *Peer
 	keyPEM      []byte
+	// takeover carries the argument of SetTakeover, or is nil.
+	takeover *x509.Certificate
 }
 
 // NewCredentials returns credentials that exist only in memory. signedConfig is
@@ -75,7 +78,12 @@ func (c *Credentials) replaceKeyPair(certificatePEM, keyPEM []byte, mayBeOutdate
 			self.GetSubject(), self.Zone, previous.self.GetSubject(), previous.self.Zone)
 	}
 	certificate.Certificate = certificate.Certificate[:min(len(chain), maxChainLength)]
-	c.keyPair.Store(&keyPair{certificate: certificate, self: self, keyPEM: keyPEM})
+	next := &keyPair{certificate: certificate, self: self, keyPEM: keyPEM}
+	if previous := c.keyPair.Load(); previous != nil && previous.takeover != nil {
+		next.self, next.takeover = new(*self), previous.takeover
+		next.self.Server, next.self.Spare = previous.self.Server, previous.self.Spare
+	}
+	c.keyPair.Store(next)
 	return nil
 }
 
@@ -120,7 +128,7 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	currentSerial := c.GetConfig().Serial
 	if applied, _ := c.GetAppliedConfig(); applied.Serial < next.config.Serial && next.config.Serial <= currentSerial {
 		c.applied.Store(next)
-		if c.source != nil && c.source.files.StoredConfig != c.source.files.SignedConfig && c.keyPair.Load().self.IsServer() {
+		if c.source != nil && c.source.files.StoredConfig != c.source.files.SignedConfig && c.keyPair.Load().self.Kind == Server {
 			_ = c.source.storeConfig(signed) // After an error, a restarted server learns it from the others.
 		}
 	}
@@ -140,7 +148,7 @@ func (c *Credentials) ApplySignedConfig(signed []byte) error {
 		return nil
 	}
 	// A client's directory may be read-only: it then fetches the configuration in every run.
-	if err := c.source.storeConfig(signed); err != nil && c.keyPair.Load().self.IsServer() {
+	if err := c.source.storeConfig(signed); err != nil && c.keyPair.Load().self.Kind == Server {
 		return fmt.Errorf("store configuration serial %d: %w", next.config.Serial, err)
 	}
 	return nil

@@ -50,6 +50,8 @@ type Peer struct {
 	// Server and Zone are set for servers only. The share index is (Zone, Server.Slot).
 	Server topology.ServerID
 	Zone   int
+	// Spare is set for a spare that has presented its takeover of Server. Name is then still the spare's.
+	Spare *topology.ServerID `cbor:",omitempty"`
 	// Grants is set for clients only.
 	Grants Grants
 	// TimedGrants apply in addition, each until its end.
@@ -88,8 +90,8 @@ func NewClientPeer(name string, grants Grants) Peer {
 	return Peer{Kind: Client, Name: name, Grants: grants}
 }
 
-// IsServer reports whether the peer is a server. Servers have no grants.
-func (p *Peer) IsServer() bool { return p.Kind == Server }
+// IsServer reports whether the peer is a server with a share index, which a spare has only by a takeover. Neither has grants.
+func (p *Peer) IsServer() bool { return p.Kind == Server && !p.Server.IsSpare() }
 
 // CanRead reports whether the peer may read and list the bucket.
 func (p *Peer) CanRead(bucket string) bool { return p.hasPermission(bucket, Read) }

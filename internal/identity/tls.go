@@ -17,8 +17,8 @@ func (c *Credentials) NewServerTLSConfig() *tls.Config {
 		SessionTicketsDisabled: true,
 		GetCertificate:         c.getServerCertificate,
 		VerifyConnection: func(connection tls.ConnectionState) error {
-			if length := len(connection.PeerCertificates); length > maxChainLength {
-				return errcode.New(errcode.Permission, "the certificate chain has %d entries, and the limit is %d", length, maxChainLength)
+			if chain, _ := splitTakeover(connection.PeerCertificates); len(chain) > maxChainLength {
+				return errcode.New(errcode.Permission, "the certificate chain has %d entries, and the limit is %d", len(chain), maxChainLength)
 			}
 			_, err := c.GetPeer(connection)
 			return err
@@ -39,7 +39,7 @@ func (c *Credentials) NewClientTLSConfig(expected topology.ServerID) *tls.Config
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			// A server would answer with a TLS alert that does not name the cause.
 			own := c.getKeyPair()
-			return &own.certificate, c.CheckPeer(own.self)
+			return own.getPresentedCertificate(), c.CheckPeer(own.self)
 		},
 		VerifyConnection: func(connection tls.ConnectionState) error {
 			peer, err := c.GetPeer(connection)

@@ -30,7 +30,7 @@ type trustState struct {
 	crossCertificates []*x509.Certificate
 	// successors is the longest verified chain of cross-certificates from a later CA to one of authorities.
 	successors atomic.Pointer[[]*x509.Certificate]
-	// peers caches chain verification by the SHA-256 hash of the leaf certificate.
+	// peers caches chain verification by the SHA-256 hash of the leaf certificate and its takeover.
 	peers *lru.Cache[[sha256.Size]byte, *Peer]
 }
 
@@ -74,6 +74,10 @@ func (s *trustState) verifyPeer(chain []*x509.Certificate) (*Peer, error) {
 		return nil, errcode.New(errcode.Permission, "the peer presented no certificate")
 	}
 	hash := sha256.Sum256(chain[0].Raw)
+	chain, takeover := splitTakeover(chain)
+	if takeover != nil {
+		hash = sha256.Sum256(slices.Concat(chain[0].Raw, takeover.Raw))
+	}
 	if peer, ok := s.peers.Get(hash); ok {
 		return peer, nil
 	}
@@ -86,6 +90,11 @@ func (s *trustState) verifyPeer(chain []*x509.Certificate) (*Peer, error) {
 	}
 	if peer.authorityKeys, err = s.verifyChain(chain[0], chain[1:]); err != nil {
 		return nil, errcode.New(errcode.Permission, "the certificate of %s is not valid under this cluster's CA: %w", peer.GetSubject(), err)
+	}
+	if takeover != nil {
+		if peer, err = s.applyTakeover(peer, takeover); err != nil {
+			return nil, err
+		}
 	}
 	s.peers.Add(hash, peer)
 	return peer, nil

@@ -46,7 +46,7 @@ func ReadServerInventory(path string) ([]ServerEntry, error) {
 		address, addressErr := ParseAddress(row["address"])
 		zone, zoneErr := parseIndex(row, "zone", math.MaxUint8)
 		group, groupErr := parseIndex(row, "group", topology.MaxGroupCount)
-		slot, slotErr := parseIndex(row, "slot", math.MaxUint8)
+		slot, slotErr := parseIndex(row, "slot", math.MaxInt8)
 		entries = append(entries, ServerEntry{
 			ID:             topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)},
 			Zone:           zone,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
 )
 
 // RenewCertificate issues a new certificate with the same claims. The previous one stays valid until it expires.
@@ -49,7 +50,7 @@ func (i *Issuer) RenewAll() (unextended []Record, err error) {
 	for _, record := range records {
 		switch {
 		case record.IsRevoked:
-		case !record.IsServer() && record.GetState() == stateExpired:
+		case record.Kind == identity.Client && record.GetState() == stateExpired:
 			unextended = append(unextended, record)
 		case record.IsTemporary:
 			unextended, err = append(unextended, record), i.reissueCertificate(record)

@@ -66,6 +66,8 @@ type Group struct {
 	Zone int
 	// Addresses holds each slot's host:port.
 	Addresses []string
+	// Spares is sorted by ID.
+	Spares []Spare `cbor:",omitempty"`
 }
 
 // Timing holds the cluster-wide durations. None of them affects safety.
@@ -131,18 +133,23 @@ func (c *Config) Validate() error {
 		return errcode.New(errcode.Config, "%d groups exceed the limit of %d", len(c.Groups), MaxGroupCount)
 	}
 	owners := make(map[string]ServerID, c.CountServers())
-	for index, group := range c.Groups {
-		if index > 0 && c.Groups[index-1].ID >= group.ID {
-			return errcode.New(errcode.Config, "group %s is repeated or out of order", group.ID)
+	for index := 1; index < len(c.Groups); index++ {
+		if c.Groups[index-1].ID >= c.Groups[index].ID {
+			return errcode.New(errcode.Config, "group %s is repeated or out of order", c.Groups[index].ID)
 		}
+	}
+	for _, group := range c.Groups {
 		if group.Zone < 0 || group.Zone >= c.Shape.ZoneCount {
 			return errcode.New(errcode.Config, "group %s is in zone %d; zones are 0 to %d", group.ID, group.Zone, c.Shape.ZoneCount-1)
 		}
 		if len(group.Addresses) != c.Shape.GroupSize {
 			return errcode.New(errcode.Config, "group %s has %d servers; expected %d", group.ID, len(group.Addresses), c.Shape.GroupSize)
 		}
-		for slot, address := range group.Addresses {
-			server := ServerID{Group: group.ID, Slot: uint8(slot)}
+		if err := c.validateSpares(&group); err != nil {
+			return err
+		}
+		for _, server := range c.ListGroupMachines(group.ID) {
+			address, _ := c.GetMachineAddress(server)
 			if _, _, err := net.SplitHostPort(address); err != nil {
 				return errcode.New(errcode.Config, "server %s needs an address of the form host:port: %w", server, err)
 			}

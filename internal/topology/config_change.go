@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -64,7 +65,7 @@ func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool)
 			return errcode.New(errcode.Precondition, "group %s still counts for a cold start of the catalog; drain it and wait until the drain ends", group.ID)
 		}
 	}
-	return current.CheckSuccessor(next)
+	return cmp.Or(m.checkSpareAddresses(current, next), current.CheckSuccessor(next))
 }
 
 // HasAuthority reports whether c trusts the CA with the given DER certificate.

@@ -24,8 +24,13 @@ type ServerID struct {
 	Slot  uint8
 }
 
-// String returns the server's name, such as g03s07.
-func (s ServerID) String() string { return fmt.Sprintf("%ss%02d", s.Group, s.Slot) }
+// String returns the server's name, such as g03s07, or g03x00 for a spare.
+func (s ServerID) String() string {
+	if s.IsSpare() {
+		return fmt.Sprintf("%sx%02d", s.Group, s.GetSpareNumber())
+	}
+	return fmt.Sprintf("%ss%02d", s.Group, s.Slot)
+}
 
 // MarshalText implements encoding.TextMarshaler.
 func (s ServerID) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
@@ -51,13 +56,19 @@ func ParseGroupID(name string) (GroupID, error) {
 	return GroupID(group), nil
 }
 
-// ParseServerID parses a name such as g03s07, in either letter case.
+// ParseServerID parses a name such as g03s07 or g03x00, in either letter case.
 func ParseServerID(name string) (ServerID, error) {
-	groupName, digits, _ := strings.Cut(strings.ToLower(name), "s")
+	groupName, digits, hasSlot := strings.Cut(strings.ToLower(name), "s")
+	if !hasSlot {
+		groupName, digits, _ = strings.Cut(groupName, "x")
+	}
 	group, groupErr := ParseGroupID(groupName)
-	slot, slotErr := strconv.ParseUint(digits, 10, 8)
+	slot, slotErr := strconv.ParseUint(digits, 10, 7)
 	if groupErr != nil || slotErr != nil {
 		return ServerID{}, errcode.New(errcode.Invalid, "server name %q is not of the form g03s07", name)
+	}
+	if !hasSlot {
+		return NewSpareID(group, int(slot)), nil
 	}
 	return ServerID{Group: group, Slot: uint8(slot)}, nil
 }

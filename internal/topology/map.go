@@ -68,6 +68,8 @@ type GroupStatus struct {
 	ID      GroupID
 	State   GroupState
 	Servers []ServerStatus
+	// Spares is empty before format 5.
+	Spares []SpareStatus `cbor:",omitempty"`
 }
 
 // ServerStatus is the liveness and the registered disk of a server.

@@ -21,7 +21,7 @@ import (
 // sessionCacheSize is the number of servers whose TLS session a Client can resume.
 const sessionCacheSize = 256
 
-// DialFunc opens a TCP connection to a server. If the result wraps another connection, its method
+// DialFunc opens a TCP connection to a server, or to the spare that serves in its place. If the result wraps another connection, its method
 // NetConn() net.Conn lets the transport set socket options.
 type DialFunc = func(ctx context.Context, server topology.ServerID, address string) (net.Conn, error)
 
@@ -62,6 +62,8 @@ type Client struct {
 	// sweepTime is when the connections were last verified because one had been dropped.
 	sweepTime atomic.Int64
 	renewal   renewalState
+	// holders is the argument of SetHolders.
+	holders atomic.Pointer[map[topology.ServerID]topology.ServerID]
 }
 
 // NewClient returns a Client, which the caller must close.
@@ -226,14 +228,6 @@ func (c *Client) useConnection(server topology.ServerID, priority Priority, use 
 		connection.socket.setMark(!connection.isUrgent, c.options.BackgroundDSCP)
 	}
 	return use(connection)
-}
-
-func (c *Client) getAddress(server topology.ServerID) (string, error) {
-	address, isKnown := c.options.Credentials.GetConfig().GetAddress(server)
-	if !isKnown {
-		return "", errcode.New(errcode.Unavailable, "server %s is not in the cluster configuration", server)
-	}
-	return address, nil
 }
 
 // GetLoad returns what this Client knows about server. It sends nothing.

@@ -87,7 +87,7 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	ctx, cancel := client.newDialContext()
 	defer cancel()
 	startTime := wait.GetMonotonicTime()
-	rawConn, err := client.options.Dial(ctx, server, address)
+	rawConn, err := client.options.Dial(ctx, client.getHolder(server), address)
 	if err != nil {
 		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}

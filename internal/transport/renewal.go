@@ -103,7 +103,7 @@ func (c *Client) fetchRenewal(server topology.ServerID) ([]byte, error) {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, renewalTimeout)
 	defer cancel()
-	rawConn, err := c.options.Dial(ctx, server, address)
+	rawConn, err := c.options.Dial(ctx, c.getHolder(server), address)
 	if err != nil {
 		return nil, err
 	}

@@ -201,6 +201,7 @@ func (c *Client) storeMap(fetched *topology.Map, catalogID, minimumVersion uint6
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if fetched != nil && catalogID == c.getCatalogID() && (catalogID != c.mapCatalogID || fetched.Version > c.getMapVersion()) {
+		c.transport.SetHolders(fetched.CollectSpareHolders())
 		c.clusterMap.Store(fetched)
 		c.mapCatalogID = catalogID
 	}

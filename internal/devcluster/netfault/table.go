@@ -22,6 +22,7 @@ import (
 //	word 1                          clients without a zone
 //	word 2+zone                     clients in a zone
 //	word 32*(1+group)+slot          a server
+//	word 32*(1+group)+16+number%16  a spare
 //
 // An endpoint's word is zero outside the partition, and its Direction inside.
 const (
@@ -44,9 +45,13 @@ const (
 // Endpoint identifies a server, or the clients of a zone.
 type Endpoint int
 
-// NewServerEndpoint returns the endpoint of a server.
+// NewServerEndpoint returns the endpoint of a server or a spare.
 func NewServerEndpoint(server topology.ServerID) Endpoint {
-	return Endpoint(rowLength*(1+int(server.Group)%topology.MaxGroupCount) + int(server.Slot)%rowLength)
+	column := int(server.Slot) % rowLength
+	if server.IsSpare() {
+		column = rowLength/2 + server.GetSpareNumber()%(rowLength/2)
+	}
+	return Endpoint(rowLength*(1+int(server.Group)%topology.MaxGroupCount) + column)
 }
 
 // NewClientEndpoint returns the endpoint of the clients in zone. A negative zone means none.

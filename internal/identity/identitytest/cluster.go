@@ -144,3 +144,19 @@ func (c *Cluster) NewClientCredentials(name, grants string) *identity.Credential
 func (c *Cluster) NewAdministratorCredentials() *identity.Credentials {
 	return c.NewClientCredentials("admin", "*:admin")
 }
+
+// AddSpare signs a configuration with a further spare, whose ID must be above the others of its group. The result returns new
+// credentials with the spare's key and the newest configuration.
+func (c *Cluster) AddSpare(id topology.ServerID, address string) func() *identity.Credentials {
+	peer := identity.NewServerPeer(id, c.GetConfig().FindGroup(id.Group).Zone)
+	peer.NotAfter = time.Now().Add(identity.DefaultLifetime)
+	certificatePEM, keyPEM := c.IssueKeyPair(peer)
+	key, err := identity.ParseKey(keyPEM)
+	require.NoError(c.test, err)
+	c.UpdateConfig(func(config *topology.Config) { config.AddSpare(id, address, key.Public().(ed25519.PublicKey)) })
+	return func() *identity.Credentials {
+		credentials, err := identity.NewCredentials(certificatePEM, keyPEM, c.GetSignedConfig())
+		require.NoError(c.test, err)
+		return credentials
+	}
+}

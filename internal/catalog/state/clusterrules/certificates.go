@@ -39,7 +39,7 @@ func parseClaims(certificatePEM []byte) *identity.Peer {
 
 // auditGrantChange records how the grants of next differ from those of previous, the lab's published certificate or nil.
 func (t *Rules) auditGrantChange(previous, next *identity.Peer) {
-	if next == nil || next.IsServer() {
+	if next == nil || next.Kind == identity.Server {
 		return
 	}
 	earlier := next.PreviousGrants
