@@ -11,7 +11,6 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -161,10 +160,7 @@ func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, 
 	if a.isChecked() {
 		outcome.Nonce = &a.nonce
 	} else if a.isTarget {
-		return outcome, a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
-			outcome.setStoreFailure(a.storeShares(slices.Repeat([]store.RepairMode{store.Unverified}, len(a.items))))
-			return nil
-		})
+		outcome.setStoreFailure(a.storeShares(ctx, slices.Repeat([]store.RepairMode{store.Unverified}, len(a.items))))
 	}
 	return outcome, nil
 }

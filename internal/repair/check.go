@@ -4,12 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
-
-	"github.com/tinmoor/coset/internal/repair/throttle"
-	"github.com/tinmoor/coset/internal/share/store"
 )
 
 // projectionTimeout is the time for which a verifier waits for the holders' projections.
@@ -103,15 +99,12 @@ func (a *attempt) verifyProjections(ctx context.Context, outcome *Outcome) error
 		outcome.Projections = slices.Concat(outcome.Projections, slices.Concat(messages...))
 		return nil
 	}
-	holderSets := a.listVerifiedHolders(messages)
-	return a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), func() error {
-		if a.isTarget {
-			outcome.setStoreFailure(a.storeCheckedRanges(holderSets))
-		} else {
-			outcome.setStoreFailure(a.markCheckedRanges(holderSets))
-		}
-		return nil
-	})
+	if holderSets := a.listVerifiedHolders(messages); a.isTarget {
+		outcome.setStoreFailure(a.storeCheckedRanges(ctx, holderSets))
+	} else {
+		outcome.setStoreFailure(a.markCheckedRanges(holderSets))
+	}
+	return nil
 }
 
 // isCodeword reports whether the projections in messages, which start with those of Plan.Helpers, are words of C(k) at indexes.
@@ -135,30 +128,4 @@ func (p *validPlan) isCodeword(indexes []int, messages [][]byte) bool {
 		}
 	}
 	return true
-}
-
-// storeCheckedRanges stores a target's ranges, as verified where the holders allow it.
-func (a *attempt) storeCheckedRanges(holderSets []verifiedHolders) (err error) {
-	modes := make([]store.RepairMode, len(a.items))
-	for position := range a.items {
-		if modes[position], err = a.selectRepairMode(&a.items[position], holderSets[position]); err != nil {
-			return err
-		}
-	}
-	return a.storeShares(modes)
-}
-
-// markCheckedRanges clears the mark of each of a holder's unverified shares whose ranges have now all been verified.
-func (a *attempt) markCheckedRanges(holderSets []verifiedHolders) error {
-	var errs []error
-	for position, info := range a.storedShares {
-		item := &a.items[position]
-		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, holderSets[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
-			continue
-		}
-		if a.participant.coverage.addItem(item, info.Generation) {
-			errs = append(errs, a.participant.options.Store.MarkVerified(item.ID, info.Generation))
-		}
-	}
-	return errors.Join(errs...)
 }

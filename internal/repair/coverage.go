@@ -31,16 +31,16 @@ type coveredShare struct {
 
 type byteRange struct{ start, end int64 }
 
-// addItem records the range of item, and reports whether the whole share of that generation is now covered.
-func (c *coverage) addItem(item *Item, generation uint64) bool {
+// addItem records the range of item, and reports whether the share of that generation is now covered from verifiedLength to item.ShareLength.
+func (c *coverage) addItem(item *Item, generation uint64, verifiedLength int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	share := c.shares[item.ID]
 	if share.generation != generation || len(share.ranges) >= maxCoveredRangeCount {
 		share = coveredShare{generation: generation}
 	}
-	share.ranges = mergeRanges(append(share.ranges, byteRange{item.Offset, item.Offset + item.Length}))
-	if share.ranges[0] == (byteRange{0, item.ShareLength}) {
+	share.ranges = mergeRanges(append(share.ranges, byteRange{0, verifiedLength}, byteRange{item.Offset, item.Offset + item.Length}))
+	if share.ranges[0].end >= item.ShareLength {
 		delete(c.shares, item.ID)
 		return true
 	}

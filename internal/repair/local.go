@@ -45,7 +45,7 @@ func (a *attempt) createLocalInboxes() {
 // of slots, and the transport checks each receiver's slot in its certificate.
 func (a *attempt) splitShares(ctx context.Context) error {
 	a.ranges = buffer.Get(a.getJobBytes())
-	if err := a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), a.readShares); err != nil {
+	if err := a.readShares(ctx); err != nil {
 		return err
 	}
 	storage, messages := allocateSlices(len(a.plan.receivers), a.layout.getMessageBytes())

@@ -66,6 +66,14 @@ func (p *pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, 
 	return err
 }
 
+// runDiskStep is runStep for a call of the store, which gets the order of this job among those that wait for the disk.
+func (p *pacer) runDiskStep(ctx context.Context, byteCount int, step func(order int64)) error {
+	return p.runStep(ctx, throttle.Disk, byteCount, func() error {
+		step(throttle.GetOrderTime(throttle.Work{Priority: p.priority, JobStart: p.start}).UnixNano())
+		return nil
+	})
+}
+
 // openConnection returns once there is a connection to peer.
 func (p *pacer) openConnection(ctx context.Context, peer topology.ServerID) error {
 	if p.client.GetLoad(peer).IsConnected {

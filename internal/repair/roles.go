@@ -9,7 +9,6 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -23,7 +22,7 @@ const (
 // contributeShares reads a holder's ranges. A helper of targets then sends share + pad to its group's processing node.
 func (a *attempt) contributeShares(ctx context.Context) error {
 	a.ranges = buffer.Get(a.getJobBytes())
-	if err := a.pacer.runStep(ctx, throttle.Disk, a.getJobBytes(), a.readShares); err != nil || !a.isHelper || len(a.plan.targets) == 0 {
+	if err := a.readShares(ctx); err != nil || !a.isHelper || len(a.plan.targets) == 0 {
 		return err
 	}
 	pad, err := a.extractPad(ctx)

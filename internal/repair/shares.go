@@ -2,17 +2,14 @@ package repair
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"iter"
-
-	"golang.org/x/sync/errgroup"
+	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
 )
-
-// storeConcurrency is the number of ranges that a target writes at once. Those that complete a share have one fsync.
-const storeConcurrency = 32
 
 // itemRange is an item's key block and data blocks in a buffer that covers the whole job. Either may be empty.
 type itemRange struct{ key, data []byte }
@@ -36,86 +33,63 @@ func (a *attempt) splitRanges(symbols []byte) iter.Seq2[int, itemRange] {
 // A pad or mask of a lower dimension would not hide the share.
 func (a *attempt) checkStoredShares() error {
 	for position := range a.items {
-		if _, err := a.checkStoredShare(&a.items[position]); err != nil {
+		item := &a.items[position]
+		info, _ := a.participant.options.Store.Stat(item.ID)
+		if err := a.checkStoredShare(item, info); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (a *attempt) checkStoredShare(item *Item) (store.Info, error) {
-	info, isStored := a.participant.options.Store.Stat(item.ID)
-	if !isStored {
-		return info, errcode.New(errcode.NotFound, "no share of segment %s", item.ID)
+// checkStoredShare takes the zero info if there is no share. That of an extent may be longer than the committed length, which item has.
+func (a *attempt) checkStoredShare(item *Item, info store.Info) error {
+	if info.Length == 0 || info.Descriptor.IsExtent && info.Length < item.ShareLength {
+		return errcode.New(errcode.NotFound, "no share of segment %s with length %d", item.ID, item.ShareLength)
 	}
-	if info.Descriptor.Dimension != a.plan.Dimension || info.Length != item.ShareLength {
-		return info, newPlanError("the share of segment %s has dimension %d and length %d, not %d and %d",
+	if info.Descriptor.Dimension != a.plan.Dimension || info.Length != item.ShareLength && !info.Descriptor.IsExtent {
+		return newPlanError("the share of segment %s has dimension %d and length %d, not %d and %d",
 			item.ID, info.Descriptor.Dimension, info.Length, a.plan.Dimension, item.ShareLength)
 	}
-	return info, nil
+	return nil
 }
 
-// readShares fills a.ranges and a.storedShares. The store checks the fingerprints and drops a corrupt share.
-// It reads on after a failure, so that one attempt finds all corrupt shares.
-func (a *attempt) readShares() error {
-	var firstErr error
-	reader := a.participant.options.Store.NewBatchReader()
-	defer reader.DropDamaged()
-	a.storedShares = make([]store.Info, len(a.items))
-	for position, parts := range a.splitRanges(a.ranges.Bytes) {
-		firstErr = cmp.Or(firstErr, a.readShare(reader, position, parts))
-	}
-	return firstErr
-}
-
-// maxReadCount limits the reads of a share whose generation changes meanwhile, as it does in a compaction.
-const maxReadCount = 3
-
-func (a *attempt) readShare(reader *store.BatchReader, position int, parts itemRange) error {
-	for range maxReadCount {
-		if hasChanged, err := a.tryReadShare(reader, position, parts); err != nil || !hasChanged {
-			return err
-		}
-	}
-	return errcode.New(errcode.NotFound, "the share of segment %s changed while it was read", a.items[position].ID)
-}
-
-func (a *attempt) tryReadShare(reader *store.BatchReader, position int, parts itemRange) (hasChanged bool, err error) {
-	item, shares := &a.items[position], a.participant.options.Store
-	before, err := a.checkStoredShare(item)
-	if err == nil && len(parts.key) > 0 {
-		err = reader.ReadAt(item.ID, parts.key, 0)
-	}
-	if err == nil && len(parts.data) > 0 {
-		err = reader.ReadAt(item.ID, parts.data, item.Offset+int64(len(parts.key)))
-	}
-	// The mark that this holder reports, and the one that it may clear, must belong to the bytes that it has read.
-	after, _ := shares.Stat(item.ID)
-	a.storedShares[position] = before
-	return after.Generation != before.Generation, err
-}
-
-// storeShares writes every range whose fingerprints the store accepts, each in its mode, and returns the first failure.
-func (a *attempt) storeShares(modes []store.RepairMode) error {
-	var writes errgroup.Group
-	writes.SetLimit(storeConcurrency)
+// readShares fills a.ranges and a.storedShares, once the throttle admits it. The store checks the fingerprints, and drops all corrupt shares.
+func (a *attempt) readShares(ctx context.Context) error {
+	reads := make([]store.BatchRead, len(a.items))
 	for position, parts := range a.splitRanges(a.ranges.Bytes) {
 		item := &a.items[position]
-		writeRange := func(offset int64, data []byte) (err error) {
-			if len(data) > 0 {
-				_, err = a.participant.options.Store.WriteRepaired(a.descriptors[position], offset, data, item.ShareLength, modes[position])
-			}
-			if errors.Is(err, store.ErrDead) {
-				return nil // The segment has died during the job.
-			}
-			return err
-		}
-		writes.Go(func() error {
-			if err := writeRange(0, parts.key); err != nil {
-				return err
-			}
-			return writeRange(item.Offset+int64(len(parts.key)), parts.data)
-		})
+		reads[position] = store.BatchRead{ID: item.ID, KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key))}
 	}
-	return writes.Wait()
+	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.participant.options.Store.ReadBatch(ctx, order, reads) })
+	a.storedShares = make([]store.Info, len(a.items))
+	for position, read := range reads {
+		item := &a.items[position]
+		err = cmp.Or(err, read.Err, a.checkStoredShare(item, read.Info))
+		// The mark applies only to the bytes after the verified length.
+		if a.storedShares[position] = read.Info; item.Offset+item.Length <= read.Info.VerifiedLength {
+			a.storedShares[position].UnverifiedSince = time.Time{}
+		}
+	}
+	return err
+}
+
+// storeShares writes every range whose fingerprints the store accepts, each in its mode, once the throttle admits it. It returns the first failure.
+func (a *attempt) storeShares(ctx context.Context, modes []store.RepairMode) error {
+	writes := make([]store.RepairedRange, len(a.items))
+	for position, parts := range a.splitRanges(a.ranges.Bytes) {
+		item := &a.items[position]
+		writes[position] = store.RepairedRange{
+			Descriptor: a.descriptors[position], ShareLength: item.ShareLength, Mode: modes[position],
+			KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key)),
+		}
+	}
+	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.participant.options.Store.WriteRepairedBatch(ctx, order, writes) })
+	for position := range writes {
+		// A segment may die during the job.
+		if !errors.Is(writes[position].Err, store.ErrDead) {
+			err = cmp.Or(err, writes[position].Err)
+		}
+	}
+	return err
 }

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -82,4 +84,30 @@ func (a *attempt) isAcceptedByAge(position int) bool {
 	return slices.Contains(placement, a.self.Group) && !slices.ContainsFunc(placement, func(group topology.GroupID) bool {
 		return len(listGroupMembers(a.plan.holders, group)) < config.Shape.GroupSize
 	})
+}
+
+// storeCheckedRanges stores a target's ranges, as verified where the holders allow it.
+func (a *attempt) storeCheckedRanges(ctx context.Context, holderSets []verifiedHolders) (err error) {
+	modes := make([]store.RepairMode, len(a.items))
+	for position := range a.items {
+		if modes[position], err = a.selectRepairMode(&a.items[position], holderSets[position]); err != nil {
+			return err
+		}
+	}
+	return a.storeShares(ctx, modes)
+}
+
+// markCheckedRanges raises the verified length of each of a holder's shares whose ranges have now all passed a check, up to the length that the plan states.
+func (a *attempt) markCheckedRanges(holderSets []verifiedHolders) error {
+	var errs []error
+	for position, info := range a.storedShares {
+		item := &a.items[position]
+		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, holderSets[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
+			continue
+		}
+		if a.participant.coverage.addItem(item, info.Generation, info.VerifiedLength) {
+			errs = append(errs, a.participant.options.Store.RaiseVerifiedLength(item.ID, info.Generation, item.ShareLength))
+		}
+	}
+	return errors.Join(errs...)
 }

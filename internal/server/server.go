@@ -27,6 +27,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
 	"github.com/tinmoor/coset/internal/repair/scrub"
 	"github.com/tinmoor/coset/internal/repair/throttle"
@@ -217,12 +218,12 @@ func (s *Server) startServices() (err error) {
 	s.CodewordChecker = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
 		IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
-		RunJob:        func(ctx context.Context, job *repair.Job) error { return s.Scheduler.RunScrubJob(ctx, job) },
+		RunBatch:      func(ctx context.Context, batch *planner.Batch) error { return s.Scheduler.RunBatch(ctx, batch) },
 		Store:         s.Store, FS: s.options.FS, DataDirectory: s.config.DataDirectory,
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Scrubber: s.CodewordChecker, Deadline: s.config.RepairDeadline, IsForwarded: !s.config.DirectAggregation, MemoryLimit: int(s.config.MemoryLimit),
+		Scrubber: s.CodewordChecker, Deadline: s.config.RepairDeadline, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){

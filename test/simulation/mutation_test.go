@@ -30,7 +30,7 @@ var mutations = map[string]mutationCase{
 	"linearizable-lookup": {"partition", 5, `not linearizable`, []overlay.Edit{mutation.LinearizableLookup}},
 	"restart-gate":        {"cold-start", 5, `violation of safety`, []overlay.Edit{mutation.RestartGate}},
 	"move-at-rank-k": {"rank-loss", 10, `violation of liveness: .*(has not ended|lack segment)`, []overlay.Edit{
-		mutation.NewEdit("repair/scheduler/holders.go",
+		mutation.NewEdit("repair/planner/holders.go",
 			"range []mrlrc.ShareSet{missing.Subtract(stored), missing.Intersect(stored)} {",
 			`range []mrlrc.ShareSet{missing} {
 				if first := mrlrc.NewShareSet(missing.ListIndexes()[0]); !code.CanDetermine(stored.Subtract(first), first) { break }`),

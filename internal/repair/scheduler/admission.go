@@ -4,26 +4,50 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinmoor/coset/internal/repair"
-	"github.com/tinmoor/coset/internal/repair/throttle"
+	"github.com/tinmoor/coset/internal/repair/planner"
 )
 
-// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
-// targets, which hold a quarter of what the busiest participant does. Fewer jobs would leave links idle.
-const globalWeightDivisor = 4
+const (
+	// maxRunningJobCount is the number of jobs that fit in a window.
+	maxRunningJobCount = 64
+	// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
+	// targets, which hold a quarter of what the busiest participant does. Fewer jobs would leave links idle.
+	globalWeightDivisor = 4
+	// Under the operator's limit a job has the bytes of one second, and at least minLimitedJobBytes per share index.
+	minLimitedJobBytes = 96 << 10
+)
 
-// getJobLimit returns the number of a batch's jobs that the memory of its participants allows at once.
-func (s *Scheduler) getJobLimit(batch *batch) int {
-	return int(max(1, s.maxRunningBytes/max(1, batch.getJobBytes())))
+// window limits the running jobs by the memory of their busiest participant.
+type window struct {
+	capacity  int64
+	semaphore *semaphore.Weighted
 }
 
-// getWeight returns a job's part of Scheduler.jobBytes.
-func (s *Scheduler) getWeight(batch *batch, ranges *repair.Ranges) int64 {
-	byteCount := ranges.ByteCount
-	if !batch.others.IsEmpty() {
-		byteCount /= globalWeightDivisor
+func newWindow(memoryLimit int) *window {
+	return &window{capacity: int64(memoryLimit), semaphore: semaphore.NewWeighted(int64(memoryLimit))}
+}
+
+// acquireBytes returns a function that ends the reservation.
+func (w *window) acquireBytes(ctx context.Context, byteCount int64) (release func(), err error) {
+	byteCount = min(max(byteCount, w.capacity/maxRunningJobCount), w.capacity)
+	return func() { w.semaphore.Release(byteCount) }, w.semaphore.Acquire(ctx, byteCount)
+}
+
+// getMemoryBytes returns the part of a window that a job with byteCount bytes per share index takes.
+func getMemoryBytes(batch *planner.Batch, byteCount int64) int64 {
+	return 40 * byteCount
+}
+
+// getJobBytes returns the bytes per share index of a batch's jobs, which have the roles of plan.
+func (s *Scheduler) getJobBytes(plan *repair.Plan) int64 {
+	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), plan, s.options.MemoryLimit))
+	if rate := s.getLimits().BytesPerSecond; rate > 0 {
+		return min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(plan.Targets)))))
 	}
-	return max(byteCount, s.maxRunningBytes/maxRunningJobCount)
+	return jobBytes
 }
 
 // waitForLimits waits until the operator's rate limit admits rebuiltBytes. It fails while repair is paused.
@@ -39,26 +63,23 @@ func (s *Scheduler) waitForLimits(ctx context.Context, rebuiltBytes int64) error
 	return err
 }
 
-// admitJob waits for the operator's limits, acquires weight, and plans the first attempt.
-func (s *Scheduler) admitJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, weight int64) (*repair.Job, error) {
-	if err := s.waitForLimits(ctx, ranges.ByteCount*int64(batch.targets.Count())); err != nil {
+// admitJob waits for the operator's limits, and for room in the windows of the run's stream and, for a rebuild, of the group.
+func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64) (release func(), err error) {
+	if err := s.waitForLimits(ctx, byteCount*int64(max(1, len(run.Targets)))); err != nil {
 		return nil, err
 	}
-	if err := s.jobBytes.Acquire(ctx, weight); err != nil {
-		return nil, err
+	memoryBytes := getMemoryBytes(run.Batch, byteCount)
+	if run.IsLocal() {
+		return s.window.acquireBytes(ctx, memoryBytes)
 	}
-	job, err := s.planJob(task, batch, ranges, 0, s.getRetryState(task, batch))
+	releaseStream, err := run.stream.window.acquireBytes(ctx, memoryBytes)
+	if err != nil || run.Kind != planner.Rebuild {
+		return releaseStream, err
+	}
+	releaseGroup, err := s.window.acquireBytes(ctx, memoryBytes/globalWeightDivisor)
 	if err != nil {
-		s.jobBytes.Release(weight)
+		releaseStream()
+		return nil, err
 	}
-	return job, err
-}
-
-// getPriority describes a job of batch to the participants' throttles.
-func getPriority(batch *batch, urgencyLevel int) throttle.Priority {
-	return throttle.Priority{RiskLevel: throttle.GetRiskLevel(batch.margin), UrgencyLevel: urgencyLevel, StartNanoseconds: time.Now().UnixNano()}
-}
-
-func (s *Scheduler) newCoordinator() repair.Coordinator {
-	return repair.Coordinator{Client: s.options.Client}
+	return func() { releaseStream(); releaseGroup() }, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
@@ -19,21 +20,18 @@ const probeTimeout = 5 * time.Second
 
 // loss is a segment that needs work: shares to rebuild, a move, or a member's answer.
 type loss struct {
-	entry *catalog.IndexEntry
-	// targets are the members that answered and lack the share.
-	targets mrlrc.ShareSet
-	// members and others are the holders in this group and in the others. others is empty if the group can repair the loss alone.
-	members mrlrc.ShareSet
-	others  remoteHolders
-	// margin is rank - k in this group and the source placement.
-	margin int
+	planner.Loss
+	// appending holds the members whose shares are too short, but may still get rows from the writer. They are no targets.
+	appending mrlrc.ShareSet
 	// missingCount counts the members that are up and lack the share, or do not answer.
 	missingCount int
 }
 
-// needsOtherGroups reports whether the loss takes a global repair.
-func (l *loss) needsOtherGroups(shape mrlrc.Shape, avoidsLocalRepair bool) bool {
-	return !l.targets.IsEmpty() && (avoidsLocalRepair || l.members.Count() < shape.GroupSize-1)
+type assessOptions struct {
+	// avoidsLocalRepair probes the other groups for all losses.
+	avoidsLocalRepair bool
+	// needsPositions is set if jobs follow.
+	needsPositions bool
 }
 
 type assessment struct {
@@ -44,9 +42,8 @@ type assessment struct {
 	failure error
 }
 
-// assessEntries probes this group for entries, and other groups only for those that it cannot repair alone,
-// or for all losses if avoidsLocalRepair is set.
-func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []catalog.IndexEntry, avoidsLocalRepair bool) assessment {
+// assessEntries probes this group for entries, and other groups only for those that it cannot repair alone.
+func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []catalog.IndexEntry, options assessOptions) assessment {
 	if len(entries) == 0 {
 		return assessment{}
 	}
@@ -55,24 +52,30 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 	for position := range entries {
 		all[position] = &entries[position]
 	}
-	members := s.probeEntries(ctx, s.listLiveMembers(), task.destination.ID, all)
+	request := survey.NewRequest(task.Destination.ID, all)
+	request.IncludesDetails = options.needsPositions || len(request.Lengths) > 0
+	members := s.probeServers(ctx, s.listLiveMembers(), request)
 	s.queueUnverified(task, all, members)
 	expected := s.getExpectedIndexes().Union(members.Answered)
 	result := assessment{holders: members.Holders}
 	for server, err := range members.Failures {
 		result.failure = fmt.Errorf("%s does not answer probes: %w", server, err)
 	}
-	liveOthers := clusterMap.GetLiveShares(config, &task.source).Subtract(config.Shape.GetZoneShares(s.zone))
+	liveOthers := clusterMap.GetLiveShares(config, &task.Source).Subtract(config.Shape.GetZoneShares(s.zone))
 	for position, entry := range all {
 		holders := members.Holders[position]
 		if targets := members.Answered.Subtract(holders); !targets.IsEmpty() || task.isMove() || result.failure != nil {
-			margin := config.Shape.GetRank(holders.Union(liveOthers)) - entry.Descriptor.Dimension
-			result.losses = append(result.losses, loss{
-				entry: entry, targets: targets, members: holders, margin: margin, missingCount: expected.Subtract(holders).Count(),
-			})
+			found := loss{missingCount: expected.Subtract(holders).Count(), Loss: planner.Loss{
+				Segment: planner.Segment{IndexEntry: entry, Position: cmp.Or(members.GetDiskPosition(position), entry.Sequence)},
+				Targets: targets, Members: holders, Margin: config.Shape.GetRank(holders.Union(liveOthers)) - entry.Descriptor.Dimension,
+			}}
+			if entry.Descriptor.IsExtent {
+				s.assessExtent(&found, func(index int) shareapi.ShareDetails { return members.GetDetails(index, position) })
+			}
+			result.losses = append(result.losses, found)
 		}
 	}
-	s.probeOtherGroups(ctx, task, result.losses, avoidsLocalRepair)
+	s.probeOtherGroups(ctx, task, result.losses, options.avoidsLocalRepair)
 	return result
 }
 
@@ -82,8 +85,8 @@ func (s *Scheduler) probeOtherGroups(ctx context.Context, task *task, losses []l
 	var globalLosses []*loss
 	var entries []*catalog.IndexEntry
 	for position := range losses {
-		if loss := &losses[position]; loss.needsOtherGroups(config.Shape, avoidsLocalRepair) {
-			globalLosses, entries = append(globalLosses, loss), append(entries, loss.entry)
+		if loss := &losses[position]; loss.NeedsOtherGroups(config.Shape, avoidsLocalRepair) {
+			globalLosses, entries = append(globalLosses, loss), append(entries, loss.IndexEntry)
 		}
 	}
 	s.mutex.Lock()
@@ -92,28 +95,15 @@ func (s *Scheduler) probeOtherGroups(ctx context.Context, task *task, losses []l
 	if len(entries) == 0 || isSuspended {
 		return
 	}
-	// task.source has the successor that it had when the task began.
-	successor := findSuccessor(config, clusterMap, cmp.Or(clusterMap.FindPlacement(task.source.ID), &task.source))
-	sourceGroups, successorGroups := listOtherGroups(&task.source, successor, s.group)
-	atSource := s.probeEntries(ctx, s.listLiveServers(sourceGroups), task.source.ID, entries)
-	atSuccessor := s.probeEntries(ctx, s.listLiveServers(successorGroups), task.source.ID, entries)
+	// task.Source has the successor that it had when the task began.
+	successor := planner.FindSuccessor(config, clusterMap, cmp.Or(clusterMap.FindPlacement(task.Source.ID), &task.Source))
+	sourceGroups, successorGroups := planner.ListOtherGroups(&task.Source, successor, s.group)
+	atSource := s.probeEntries(ctx, s.listLiveServers(sourceGroups), task.Source.ID, entries)
+	atSuccessor := s.probeEntries(ctx, s.listLiveServers(successorGroups), task.Source.ID, entries)
 	for position, loss := range globalLosses {
-		loss.others = remoteHolders{atSource.Holders[position], atSuccessor.Holders[position], successor}
-		loss.margin = config.Shape.GetRank(loss.members.Union(loss.others.atSource)) - loss.entry.Descriptor.Dimension
+		loss.Others = planner.RemoteHolders{AtSource: atSource.Holders[position], AtSuccessor: atSuccessor.Holders[position], Successor: successor}
+		loss.Margin = config.Shape.GetRank(loss.Members.Union(loss.Others.AtSource)) - loss.Descriptor.Dimension
 	}
-}
-
-// listOtherGroups returns the groups of source, and the further groups of successor, which may be nil. Both omit self.
-func listOtherGroups(source, successor *topology.Placement, self topology.GroupID) (sourceGroups, successorGroups []topology.GroupID) {
-	for zone, group := range source.Groups {
-		if group != self {
-			sourceGroups = append(sourceGroups, group)
-		}
-		if successor != nil && successor.Groups[zone] != group && successor.Groups[zone] != self {
-			successorGroups = append(successorGroups, successor.Groups[zone])
-		}
-	}
-	return sourceGroups, successorGroups
 }
 
 // listLiveServers returns the servers of groups that are up according to the map.
@@ -126,11 +116,7 @@ func (s *Scheduler) listLiveServers(groups []topology.GroupID) (servers []topolo
 }
 
 func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerID, placement topology.PlacementID, entries []*catalog.IndexEntry) *survey.Result {
-	request := &shareapi.ProbeRequest{Placement: placement}
-	for _, entry := range entries {
-		request.Segments = append(request.Segments, entry.ID)
-	}
-	return s.probeServers(ctx, servers, request)
+	return s.probeServers(ctx, servers, survey.NewRequest(placement, entries))
 }
 
 func (s *Scheduler) probeServers(ctx context.Context, servers []topology.ServerID, request *shareapi.ProbeRequest) *survey.Result {

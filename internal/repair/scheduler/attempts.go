@@ -2,79 +2,202 @@ package scheduler
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/survey"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
-	// maxFailureCount is the number of failed plans for one job after which its batch is probed again.
+	// maxFailureCount is the number of failed plans for one job of a rebuild after which its batch is probed again.
 	maxFailureCount = 10
+	// maxScrubFailureCount is that number for the scrub. It lets a replacement avoid a lying helper by chance.
+	maxScrubFailureCount = 16
+	// maxUnlocatedCount is the number of mismatches that name no holder after which a check stops drawing other dealers.
+	maxUnlocatedCount = 4
+	// maxUnexplainedCount is the number of failures after which redrawUnexplainedRoles acts, unless a round has failed before.
+	maxUnexplainedCount = 6
 	// attemptDelay, doubled after each attempt up to maxAttemptDelay, separates two attempts.
 	attemptDelay    = 10 * time.Millisecond
 	maxAttemptDelay = 500 * time.Millisecond
 )
 
-// runJob rebuilds ranges, from which it removes the segments that a helper has lost since the probe.
-// job is the first attempt. Every other has a new plan, which avoids the servers that failed before.
-func (s *Scheduler) runJob(ctx context.Context, task *task, batch *batch, ranges *repair.Ranges, job *repair.Job) (err error) {
-	start, failureCount, current := time.Now(), 0, s.getRetryState(task, batch)
+// jobState is what the attempts of one job have shown.
+type jobState struct {
+	planner.RetryState
+	failureCount, unlocatedCount, unexplainedCount int
+}
+
+// nextStep is what follows a failed attempt.
+type nextStep uint8
+
+const (
+	retryAfterDelay nextStep = iota
+	retryNow
+	failJob
+	acceptJob
+)
+
+func (s *Scheduler) getRetryState(run *batchRun) planner.RetryState {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	current := *run.retryState
+	if current.Variation = run.stream.variation; run.Kind != planner.Rebuild {
+		// The scrub counts the accusations of each job, and removes the holders itself.
+		current.Accusations = planner.FailureCounts{}
+	}
+	return current
+}
+
+// keepRetryState makes the later jobs of run start from the state with which one has succeeded.
+func (s *Scheduler) keepRetryState(run *batchRun, successful planner.RetryState) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	successful.Rejecters = run.retryState.Rejecters
+	run.stream.variation, *run.retryState = successful.Variation, successful
+}
+
+func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *planner.Planner {
+	s.withLock(func() { current.Rejecters = run.retryState.Rejecters })
+	return &planner.Planner{
+		Config: s.options.Credentials.GetConfig(), ClusterMap: s.options.Catalog.GetCachedMap(), Ordinal: run.ordinal, RetryState: current,
+		FailedAt: s.suspects.getFailureTimes(), OmitsRelays: s.relayBackoff.isActive(),
+	}
+}
+
+// planJob plans the attempt that follows failureCount failed ones.
+func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount int, current planner.RetryState) (*repair.Job, error) {
+	var rotation int
+	priority := throttle.Priority{StartNanoseconds: time.Now().UnixNano()}
+	s.withLock(func() {
+		rotation = run.stream.jobCount
+		if run.stream.jobCount++; run.round == nil {
+			return
+		}
+		priority.RiskLevel, priority.UrgencyLevel = throttle.GetRiskLevel(run.Margin), failureCount+run.round.failureCount
+		if s.deadline.isLate {
+			priority.UrgencyLevel++
+		}
+	})
+	job, err := s.newPlanner(run, current).BuildJob(run.Batch, ranges, rotation, failureCount)
+	job.Priority = priority
+	return job, err
+}
+
+// runJob runs attempts for ranges, from which a rebuild removes the segments that a helper has lost since the probe.
+// job, unless it is nil, is the first attempt. Every other has a new plan, which avoids the servers that failed before.
+func (s *Scheduler) runJob(run *batchRun, ranges *repair.Ranges, job *repair.Job) (err error) {
+	ctx, start, state := run.ctx, time.Now(), &jobState{RetryState: s.getRetryState(run)}
 	for delay := attemptDelay; ranges.ByteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
-			if job, err = s.planJob(task, batch, ranges, failureCount, current); err != nil {
+			if job, err = s.planJob(run, ranges, state.failureCount, state.RetryState); err != nil {
 				return err
 			}
 		}
 		if err = s.runAttempt(ctx, job); err == nil || ctx.Err() != nil {
-			if err == nil && failureCount > 0 {
-				s.keepRetryState(task, batch, current)
+			if err == nil && state.failureCount > 0 {
+				s.keepRetryState(run, state.RetryState)
 			}
 			return cmp.Or(err, ctx.Err())
 		}
-		mismatch, isMismatch := errors.AsType[*repair.MismatchError](err)
-		if isMismatch && s.handleMismatch(task, batch, job, mismatch, &current) {
-			return nil
-		}
-		s.options.Logger.Debug("repair job failed", "placement", task.source.ID, "failure_count", failureCount, "error", err)
+		s.options.Logger.Debug("repair job failed", "placement", run.Placement, "failure_count", state.failureCount, "error", err)
+		step := retryAfterDelay
 		if !errors.Is(err, errcode.ErrOverloaded) || time.Since(start) > repair.MaxJobDuration {
-			failureCount++
-			if isShareLost(err) && s.removeLostSegments(ctx, task, job, ranges) {
-				s.recordLostShare(task, err)
-				// A delay would let the next deletion fail the job again.
-				continue
+			if state.failureCount++; run.Kind == planner.Rebuild {
+				step = s.handleRebuildFailure(run, job, ranges, err, state)
+			} else {
+				step = s.handleScrubFailure(run, err, state)
 			}
-			if !s.handleJobFailure(batch, job, err, &current) || failureCount >= maxFailureCount {
+		}
+		s.redrawUnexplainedRoles(run, err, state)
+		switch step {
+		case acceptJob:
+			return nil
+		case failJob:
+			return err
+		case retryAfterDelay:
+			if err := wait.Sleep(ctx, wait.ApplyJitter(delay)); err != nil {
 				return err
 			}
-		}
-		if err := wait.Sleep(ctx, wait.ApplyJitter(delay)); err != nil {
-			return err
+		case retryNow:
 		}
 	}
 	return nil
 }
 
-// recordLostShare keeps the cause for which a job went on without some segments, in case the round rebuilds no other.
-func (s *Scheduler) recordLostShare(task *task, cause error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	task.lostShareErr = fmt.Errorf("a helper lost its share after the probe: %w", cause)
+// redrawUnexplainedRoles changes all roles after several failures that named a server which is still connected. Any participant
+// can attribute a failure to another one, and would otherwise keep its own role.
+func (s *Scheduler) redrawUnexplainedRoles(run *batchRun, err error, state *jobState) {
+	if failure, isFailure := errors.AsType[*repair.JobError](err); !isFailure || !s.options.Client.GetLoad(failure.Server).IsConnected {
+		return
+	}
+	if state.unexplainedCount++; state.unexplainedCount >= maxUnexplainedCount || run.round != nil && run.round.failureCount > 0 {
+		state.Variation, state.unexplainedCount = rand.Uint64(), 0
+		s.withLock(func() { run.stream.variation = state.Variation })
+	}
 }
 
-// takeLostShareError returns and clears the error of recordLostShare.
-func (s *Scheduler) takeLostShareError(task *task) error {
+// handleScrubFailure repeats a job with other dealers until its mismatch is reproducible. The scrub handles all other failures.
+func (s *Scheduler) handleScrubFailure(run *batchRun, err error, state *jobState) nextStep {
+	mismatch, isMismatch := errors.AsType[*repair.MismatchError](err)
+	if !isMismatch {
+		s.withLock(func() { run.stream.variation = rand.Uint64() })
+		return failJob
+	}
+	if state.RecordMismatch(mismatch, rand.Uint64()); run.Kind == planner.Check {
+		if len(mismatch.WrongHolders) == 0 {
+			state.unlocatedCount++
+		}
+		mismatch.WrongHolders = slices.DeleteFunc(mismatch.WrongHolders, func(holder topology.ServerID) bool { return !state.Accusations.IsExcluded(holder) })
+		if len(mismatch.WrongHolders) > 0 || state.unlocatedCount == maxUnlocatedCount {
+			return failJob
+		}
+	}
+	if state.failureCount == maxScrubFailureCount {
+		return failJob
+	}
+	return retryNow
+}
+
+// handleRebuildFailure records what err says about the participants of job.
+func (s *Scheduler) handleRebuildFailure(run *batchRun, job *repair.Job, ranges *repair.Ranges, err error, state *jobState) nextStep {
+	if mismatch, isMismatch := errors.AsType[*repair.MismatchError](err); isMismatch && s.handleMismatch(run, job, mismatch, state) {
+		return acceptJob
+	}
+	if isShareLost(err) && s.removeLostSegments(run, job, ranges) {
+		s.withLock(func() { run.round.lostShareErr = fmt.Errorf("a helper lost its share after the probe: %w", err) })
+		// A delay would let the next deletion fail the job again.
+		return retryNow
+	}
+	if !s.handleJobError(run, job, err, state) || state.failureCount >= maxFailureCount {
+		return failJob
+	}
+	return retryAfterDelay
+}
+
+// handleMismatch records what a failed check of job says, and reports whether the job is done: some targets have accepted
+// the result. The others leave the batch, so that a lying target cannot fail all its jobs. The next round is theirs.
+func (s *Scheduler) handleMismatch(run *batchRun, job *repair.Job, mismatch *repair.MismatchError, state *jobState) bool {
+	s.options.Logger.Warn("a repair job failed its check", "placement", run.Placement, "error", mismatch)
+	state.RecordMismatch(mismatch, rand.Uint64())
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	err := task.lostShareErr
-	task.lostShareErr = nil
-	return err
+	run.round.hasWrongHolder = run.round.hasWrongHolder || len(mismatch.WrongHolders) > 0
+	if len(mismatch.Rejecters) >= len(job.Plan.Targets) {
+		return false
+	}
+	run.stream.variation, run.retryState.Rejecters = state.Variation, slices.Concat(run.retryState.Rejecters, mismatch.Rejecters)
+	return true
 }
 
 // isShareLost reports whether a helper may have aborted for lack of a share. Its peers often report
@@ -84,12 +207,12 @@ func isShareLost(err error) bool {
 }
 
 // removeLostSegments removes from ranges the segments that a helper of job lacks now, and reports whether there were any.
-func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *repair.Job, ranges *repair.Ranges) bool {
-	request := &shareapi.ProbeRequest{Placement: task.source.ID}
-	for _, item := range job.Items {
-		request.Segments = append(request.Segments, item.ID)
+func (s *Scheduler) removeLostSegments(run *batchRun, job *repair.Job, ranges *repair.Ranges) bool {
+	request := &shareapi.ProbeRequest{Placement: run.Placement}
+	for position, item := range job.Items {
+		survey.AddSegment(request, item.ID, &job.Descriptors[position], item.ShareLength)
 	}
-	result := s.probeServers(ctx, job.Plan.Helpers, request)
+	result := s.probeServers(run.ctx, job.Plan.Helpers, request)
 	for server := range result.Failures {
 		s.suspects.addServer(server)
 	}
@@ -102,21 +225,21 @@ func (s *Scheduler) removeLostSegments(ctx context.Context, task *task, job *rep
 	return len(ranges.Items) < len(job.Items)
 }
 
-// handleJobFailure records what err says about the participants, and reports whether another plan may succeed without a new probe.
-func (s *Scheduler) handleJobFailure(batch *batch, job *repair.Job, err error, current *retryState) bool {
+// handleJobError records the server that err names, and reports whether another plan may succeed without a new probe.
+func (s *Scheduler) handleJobError(run *batchRun, job *repair.Job, err error, state *jobState) bool {
 	failure, isFailure := errors.AsType[*repair.JobError](err)
-	hasOtherHelpers := !batch.others.IsEmpty()
+	hasOutsiders := len(job.Plan.ListParticipants()) > len(job.Plan.ListMembers())
 	if !isFailure {
-		return hasOtherHelpers && errors.Is(err, repair.ErrMismatch)
+		return (!run.IsLocal() || hasOutsiders) && errors.Is(err, repair.ErrMismatch)
 	}
 	s.suspects.addServer(failure.Server)
 	if slices.Contains(job.Plan.Witnesses, failure.Server) {
-		current.accusations.AddServers(failure.Server)
+		state.Accusations.AddServers(failure.Server)
 		return true
 	}
-	if len(job.Plan.Relays) > 0 {
-		// A relay may have forged err. A second failure starts the relayBackoff.
+	// A relay or a dealer may have forged err. A second failure starts the relayBackoff.
+	if len(job.Plan.Relays) > 0 || run.IsLocal() && hasOutsiders && (state.failureCount == 1 || failure.Server.Group != s.group) {
 		return true
 	}
-	return hasOtherHelpers && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
+	return !run.IsLocal() && !errors.Is(err, errcode.ErrInvalid) && !slices.Contains(job.Plan.Targets, failure.Server)
 }

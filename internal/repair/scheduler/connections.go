@@ -8,17 +8,16 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // openConnections connects the participants of a global batch's jobs, which are the same for all of them.
-func (s *Scheduler) openConnections(ctx context.Context, task *task, batch *batch) {
-	ranges := &repair.Ranges{Items: []repair.Item{{Length: segment.KeyBlockSize + divideRoundingUp(batch.getJobBytes(), segment.BlockSize)*segment.BlockSize}}}
-	// The jobs report a lack of dealers.
-	if job, err := s.newJobPlanner(task, batch, s.getRetryState(task, batch)).buildJob(batch, ranges, 0); err == nil {
+func (s *Scheduler) openConnections(ctx context.Context, run *batchRun) {
+	if run.samplePlan != nil {
 		s.connectingCount.Add(1)
 		defer s.connectingCount.Add(-1)
-		s.newCoordinator().OpenConnections(ctx, &job.Plan)
+		repair.Coordinator{Client: s.options.Client}.OpenConnections(ctx, run.samplePlan)
 	}
 }
 
@@ -41,30 +40,32 @@ func (s *Scheduler) anticipateMoves(ctx context.Context, started map[topology.Pl
 		if started[move.Source] != nil {
 			continue
 		}
-		if task, batch := s.predictBatch(move); batch != nil {
+		if batch := s.predictBatch(move); batch != nil {
 			moveContext, cancel := context.WithCancel(ctx)
 			started[move.Source] = cancel
-			workers.Go(func() { s.openConnections(moveContext, task, batch) })
+			workers.Go(func() { s.openConnections(moveContext, s.newBatchRun(moveContext, batch, nil)) })
 		}
 	}
 }
 
 // predictBatch returns the first batch of move if every live server holds its shares, or nil if these do not suffice.
-func (s *Scheduler) predictBatch(move catalog.ExpectedMove) (*task, *batch) {
+func (s *Scheduler) predictBatch(move catalog.ExpectedMove) *planner.Batch {
 	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
-	destination := topology.Placement{Groups: move.Groups}
-	source := clusterMap.FindPlacement(move.Source)
-	code, err := config.GetCode(config.Dimension)
-	if err != nil || source == nil || source.Validate(config) != nil || destination.Validate(config) != nil || source.HasGroup(s.group) {
-		return nil, nil
+	source, destination := clusterMap.FindPlacement(move.Source), topology.Placement{Groups: move.Groups}
+	if source == nil || source.Validate(config) != nil || destination.Validate(config) != nil || source.HasGroup(s.group) {
+		return nil
 	}
-	targets := clusterMap.GetLiveShares(config, &destination).Intersect(config.Shape.GetZoneShares(s.zone))
-	all := remoteHolders{atSource: clusterMap.GetLiveShares(config, source)}
-	others := all.Subtract(targets)
-	if targets.IsEmpty() || !code.CanDetermine(others.atSource, targets) {
-		return nil, nil
+	entry := &catalog.IndexEntry{
+		Descriptor:  segment.Descriptor{Dimension: config.Dimension},
+		ShareLength: segment.KeyBlockSize + (min(max(0, move.ShareBytes), planner.MaxBatchBytes)/segment.BlockSize+1)*segment.BlockSize,
 	}
-	return &task{source: *source, destination: destination, ordinal: s.getOrdinal(clusterMap, source)},
-		&batch{config: config, code: code, targets: targets, others: others, allOthers: all,
-			shareBytes: min(max(0, move.ShareBytes), maxBatchBytes)}
+	route := planner.Route{Source: *source, Destination: destination, Ordinal: planner.GetOrdinal(clusterMap, source, s.zone)}
+	batches, _ := route.BuildBatches(config, []planner.Loss{{
+		Segment: planner.Segment{IndexEntry: entry}, Others: planner.RemoteHolders{AtSource: clusterMap.GetLiveShares(config, source)},
+		Targets: clusterMap.GetLiveShares(config, &destination).Intersect(config.Shape.GetZoneShares(s.zone)),
+	}}, false)
+	if len(batches) == 0 {
+		return nil
+	}
+	return batches[0]
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/repair/planner"
 )
 
 // recentlyFullPeriod is how long a member may still lack room after it was full. Its own flag clears some seconds after a
@@ -37,19 +38,19 @@ func (s *Scheduler) getTrialTargets(failureCount int) (indexes mrlrc.ShareSet) {
 }
 
 // limitTrialTargets leaves each of trialTargets only in its loss with the shortest share, and returns those that it removed from another.
-func limitTrialTargets(losses []loss, trialTargets mrlrc.ShareSet) (removed mrlrc.ShareSet) {
-	var affected []*loss
+func limitTrialTargets(losses []planner.Loss, trialTargets mrlrc.ShareSet) (removed mrlrc.ShareSet) {
+	var affected []*planner.Loss
 	for position := range losses {
-		if !losses[position].targets.Intersect(trialTargets).IsEmpty() {
+		if !losses[position].Targets.Intersect(trialTargets).IsEmpty() {
 			affected = append(affected, &losses[position])
 		}
 	}
-	slices.SortStableFunc(affected, func(a, b *loss) int { return cmp.Compare(a.entry.ShareLength, b.entry.ShareLength) })
+	slices.SortStableFunc(affected, func(a, b *planner.Loss) int { return cmp.Compare(a.GetByteCount(), b.GetByteCount()) })
 	var assigned mrlrc.ShareSet
 	for _, loss := range affected {
-		removed = removed.Union(loss.targets.Intersect(assigned))
-		loss.targets = loss.targets.Subtract(assigned)
-		assigned = assigned.Union(loss.targets.Intersect(trialTargets))
+		removed = removed.Union(loss.Targets.Intersect(assigned))
+		loss.Targets = loss.Targets.Subtract(assigned)
+		assigned = assigned.Union(loss.Targets.Intersect(trialTargets))
 	}
 	return removed
 }

@@ -69,20 +69,20 @@ func (s *Scheduler) addExcludedHolders(ctx context.Context, task *task, losses [
 	var stuck []*loss
 	var entries []*catalog.IndexEntry
 	for position := range losses {
-		if loss := &losses[position]; !loss.others.IsEmpty() && loss.margin < 0 {
-			stuck, entries = append(stuck, loss), append(entries, loss.entry)
+		if loss := &losses[position]; !loss.Others.IsEmpty() && loss.Margin < 0 {
+			stuck, entries = append(stuck, loss), append(entries, loss.IndexEntry)
 		}
 	}
 	if len(stuck) == 0 {
 		return
 	}
-	_, down := s.splitByLiveness(task.source.ListServers(config))
-	for position, holders := range s.probeEntries(ctx, down, task.source.ID, entries).Holders {
+	_, down := s.splitByLiveness(task.Source.ListServers(config))
+	for position, holders := range s.probeEntries(ctx, down, task.Source.ID, entries).Holders {
 		loss := stuck[position]
 		if !task.isMove() {
 			members := holders.Intersect(config.Shape.GetZoneShares(s.zone))
-			loss.members, holders = loss.members.Union(members), holders.Subtract(members)
+			loss.Members, holders = loss.Members.Union(members), holders.Subtract(members)
 		}
-		loss.others.atSource = loss.others.atSource.Union(holders)
+		loss.Others.AtSource = loss.Others.AtSource.Union(holders)
 	}
 }

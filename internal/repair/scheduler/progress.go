@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -31,19 +32,19 @@ func (c *counters) sampleRate(now time.Time) {
 	}
 }
 
-func (s *Scheduler) recordJob(task *task, rebuiltBytes int64) {
+func (s *Scheduler) recordJob(r *round, rebuiltBytes int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters.rebuiltBytes += rebuiltBytes
 	s.counters.lastJobAt = time.Now()
-	task.claimed.remainingBytes = max(0, task.claimed.remainingBytes-rebuiltBytes)
+	r.claim.remainingBytes = max(0, r.claim.remainingBytes-rebuiltBytes)
 }
 
-func (s *Scheduler) recordBatch(task *task, batch *batch) {
+func (s *Scheduler) recordBatch(r *round, batch *planner.Batch) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !task.isMove() {
-		task.claimed.segmentCount -= int64(len(batch.entries))
+	if !r.task.isMove() {
+		r.claim.segmentCount -= int64(len(batch.Segments))
 	}
 }
 
@@ -81,7 +82,7 @@ func (s *Scheduler) GetProgress() catalog.RepairProgress {
 		if total.failure != nil {
 			progress.StallReason = total.failure.Error()
 		}
-		if totals := s.totals[task.source.ID]; len(downMembers) > 0 && totals.SegmentCount > 0 {
+		if totals := s.totals[task.Source.ID]; len(downMembers) > 0 && totals.SegmentCount > 0 {
 			total.segmentCount = totals.SegmentCount
 			margin = min(margin, s.estimateMargin(task, totals))
 		}
@@ -122,18 +123,15 @@ func (s *Scheduler) listSurveys(isSelected func(*surveyState) bool) map[topology
 			continue
 		}
 		survey := catalog.PlacementSurvey{Sequence: task.survey.followedSequence}
-		if task.claimed != nil {
-			survey.MaxMissingCount = task.claimed.maxMissingCount
-		}
-		for _, queued := range task.spans {
+		for _, queued := range slices.Concat(task.claims, task.spans) {
 			survey.MaxMissingCount = max(survey.MaxMissingCount, queued.maxMissingCount)
 		}
-		surveys[task.source.ID] = survey
+		surveys[task.Source.ID] = survey
 	}
 	return surveys
 }
 
-// summarizeSpans sums the task's claimed and queued spans. A queued span that repeats the claimed one counts once.
+// summarizeSpans sums the task's claimed and queued spans. A queued span that repeats a claimed one counts once.
 func (t *task) summarizeSpans() span {
 	total := span{margin: math.MaxInt}
 	addSpan := func(added *span) {
@@ -143,11 +141,11 @@ func (t *task) summarizeSpans() span {
 			total.failure = added.failure
 		}
 	}
-	if t.claimed != nil {
-		addSpan(t.claimed)
+	for _, claim := range t.claims {
+		addSpan(claim)
 	}
 	for _, queued := range t.spans {
-		if t.claimed == nil || queued.intersect(t.claimed.sequenceRange).isEmpty() {
+		if !t.isClaimed(queued) {
 			addSpan(queued)
 		}
 	}
@@ -162,5 +160,5 @@ func (s *Scheduler) estimateMargin(task *task, totals catalog.PlacementTotals) i
 			dimension = max(dimension, candidate)
 		}
 	}
-	return config.Shape.GetRank(s.options.Catalog.GetCachedMap().GetLiveShares(config, &task.source)) - dimension
+	return config.Shape.GetRank(s.options.Catalog.GetCachedMap().GetLiveShares(config, &task.Source)) - dimension
 }

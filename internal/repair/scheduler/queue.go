@@ -25,34 +25,39 @@ func (t *task) listActiveSpans() spanQueue {
 func (s *Scheduler) countQueuedTasks() int {
 	count := 0
 	for _, task := range s.tasks {
-		if len(task.listActiveSpans()) > 0 || task.claimed != nil {
+		if len(task.listActiveSpans()) > 0 || len(task.claims) > 0 {
 			count++
 		}
 	}
 	return count
 }
 
-// claimSpan takes the most urgent span that may start now out of the queue. It returns a nil task if there is none.
-func (s *Scheduler) claimSpan() (*task, span) {
+// claimSpan takes the most urgent span that may start now out of the queue, and returns its round, or nil if there is none.
+func (s *Scheduler) claimSpan() *round {
 	now := time.Now()
 	if now.Before(s.holdEnd) || s.getLimits().Paused {
-		return nil, span{}
+		return nil
 	}
 	var owner *task
 	var best *span
 	for _, task := range s.tasks {
 		for _, candidate := range task.listActiveSpans() {
-			if task.claimed == nil && !now.Before(candidate.retryAt) && (best == nil || comparePriority(candidate, best) < 0) {
+			if !task.hasWorker && !now.Before(candidate.retryAt) && !task.isClaimed(candidate) && (best == nil || comparePriority(candidate, best) < 0) {
 				owner, best = task, candidate
 			}
 		}
 	}
 	if best == nil {
-		return nil, span{}
+		return nil
 	}
 	owner.spans = slices.DeleteFunc(owner.spans, func(queued *span) bool { return queued == best })
-	owner.claimed = best
-	return owner, *best
+	owner.claims, owner.hasWorker = append(owner.claims, best), true
+	return &round{task: owner, claim: best, failureCount: best.failureCount, startTime: now}
+}
+
+// isClaimed reports whether a round covers a part of queued, which a survey that restarted has queued again.
+func (t *task) isClaimed(queued *span) bool {
+	return slices.ContainsFunc(t.claims, func(claim *span) bool { return !claim.intersect(queued.sequenceRange).isEmpty() })
 }
 
 func comparePriority(a, b *span) int {
@@ -76,11 +81,11 @@ func (s *Scheduler) getLowestQueuedMargin(limit int) int {
 	return limit
 }
 
-// narrowClaim reduces the task's claim to probed, the work in its first page, and queues the part after coveredSequence.
-func (s *Scheduler) narrowClaim(task *task, coveredSequence uint64, probed *span) {
+// narrowClaim reduces the round's claim to probed, the work in its first page, and queues the part after coveredSequence.
+func (s *Scheduler) narrowClaim(r *round, coveredSequence uint64, probed *span) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	claimed, rest := task.claimed, *task.claimed
+	claimed, rest := r.claim, *r.claim
 	claimed.last, claimed.segmentCount, claimed.remainingBytes, claimed.maxMissingCount = coveredSequence, 0, 0, 0
 	if probed != nil {
 		claimed.margin = probed.margin
@@ -88,16 +93,16 @@ func (s *Scheduler) narrowClaim(task *task, coveredSequence uint64, probed *span
 	}
 	if rest.after = coveredSequence; !rest.isEmpty() {
 		rest.segmentCount, rest.remainingBytes = max(1, rest.segmentCount-claimed.segmentCount), max(0, rest.remainingBytes-claimed.remainingBytes)
-		task.spans = append(task.spans, &rest)
+		r.task.spans = append(r.task.spans, &rest)
 	}
 }
 
-// releaseSpan ends the task's claim and queues remaining, unless that is nil. A non-nil failure delays its next round.
-func (s *Scheduler) releaseSpan(task *task, remaining *span, failure error) {
+// releaseSpan ends the round's claim and queues remaining, unless that is nil. A non-nil failure delays its next round.
+func (s *Scheduler) releaseSpan(r *round, remaining *span, failure error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	failureCount := task.claimed.failureCount
-	task.claimed = nil
+	task, failureCount := r.task, r.failureCount
+	task.claims = slices.DeleteFunc(task.claims, func(claim *span) bool { return claim == r.claim })
 	// A survey that restarted during the round may have queued the same segments.
 	if remaining == nil || slices.ContainsFunc(task.spans, func(queued *span) bool {
 		return queued.intersect(remaining.sequenceRange) == remaining.sequenceRange

@@ -2,6 +2,7 @@ package scheduler_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -87,8 +88,12 @@ func TestLyingRelaySuspendsRelays(t *testing.T) {
 					if server != relay {
 						return
 					}
-					repair.PrepareEndpoint.Handle(options.Server, func(ctx context.Context, _ *identity.Peer, _ *repair.Job) (*repair.Preparation, error) {
-						if attemptCount.Add(1); test.ignoresPrepare {
+					repair.PrepareEndpoint.Handle(options.Server, func(ctx context.Context, _ *identity.Peer, job *repair.Job) (*repair.Preparation, error) {
+						// The same server may also be drawn as a dealer, and lies in that role too.
+						if slices.Contains(job.Plan.Relays, relay) {
+							attemptCount.Add(1)
+						}
+						if test.ignoresPrepare {
 							<-ctx.Done()
 						}
 						return &repair.Preparation{}, nil

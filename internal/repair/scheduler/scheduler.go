@@ -3,6 +3,7 @@
 // A survey follows the index of each of the group's placements and queues the spans of sequence numbers that need work.
 // Meanwhile, workers take the span with the lowest margin, probe its first page again, run the jobs that its losses
 // call for, and queue what remains.
+// The scrub's batches take the same path from their jobs on.
 // The queue holds no segment IDs, so memory does not grow with the number of degraded segments.
 package scheduler
 
@@ -14,7 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
@@ -28,10 +29,6 @@ import (
 const (
 	// workerCount is the number of placements that a group repairs at once.
 	workerCount = topology.PlacementsPerGroup
-	// A group runs up to maxRunningJobCount jobs at once. Their bytes per share index, times memoryPerJobByte, fit in
-	// the memory limit: the busiest participant of a stream of jobs holds half of that.
-	maxRunningJobCount = 64
-	memoryPerJobByte   = 40
 	// roleCheckInterval is the longest time for which a coordinator works on without checking that it still is one.
 	roleCheckInterval = 2 * time.Second
 	// pollInterval is the time between two checks of a condition that delays queued work.
@@ -58,8 +55,6 @@ type Options struct {
 	Scrubber Scrubber
 	// MemoryLimit is that of the participants, which the coordinator assumes to equal its own. Zero selects the default.
 	MemoryLimit int
-	// IsForwarded selects forwarded aggregation for global repairs. See "Aggregation" in docs/repair.md.
-	IsForwarded bool
 	// FullSurveyInterval is the time between two surveys of all of a placement's segments. Zero selects the default.
 	FullSurveyInterval time.Duration
 	// Deadline is the time in which a rebuild should end at a margin of 3 or more. Zero selects the default.
@@ -72,11 +67,14 @@ type Scheduler struct {
 	group   topology.GroupID
 	zone    int
 	updates chan struct{}
-	// maxRunningBytes is the capacity of jobBytes.
-	maxRunningBytes int64
-	jobBytes        *semaphore.Weighted
-	suspects        suspects
-	relayBackoff    relayBackoff
+	// window holds the rebuild jobs of all placements.
+	window *window
+	// localTurn is held while one local job is built and admitted, so that they start in the order of the disks.
+	localTurn chan struct{}
+	// lagStartTimes holds, by sequence, when an extent was first found with an open share that is too short.
+	lagStartTimes *lru.Cache[uint64, time.Time]
+	suspects      suspects
+	relayBackoff  relayBackoff
 	// connectingCount counts the running calls of openConnections.
 	connectingCount atomic.Int32
 	// rateLimiter applies the operator's limit.
@@ -87,6 +85,12 @@ type Scheduler struct {
 	totals        map[topology.PlacementID]catalog.PlacementTotals
 	expectedMoves []catalog.ExpectedMove
 	members       []membership.Member
+	// memberChangeTime is when a member last started or lost shares.
+	memberChangeTime time.Time
+	streams          map[streamKey]*stream
+	// localRuns holds the local batches that have ranges without a job. lastLocalJobTime is when the last job took some.
+	localRuns        []*batchRun
+	lastLocalJobTime time.Time
 	// lastFullTimes holds, by slot, when a member was last full.
 	lastFullTimes map[int]time.Time
 	// unsurveyedSlots holds the members that may have lost shares since all surveys were last complete.
@@ -106,12 +110,12 @@ func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
 	options.Deadline = cmp.Or(options.Deadline, DefaultDeadline)
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)
 	self := options.Credentials.GetSelf()
-	maxRunningBytes := int64(max(cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)/memoryPerJobByte, repair.MaxJobBytes))
+	lagStartTimes, _ := lru.New[uint64, time.Time](maxLaggingExtentCount) // It fails only for a length below 1.
 	return &Scheduler{
-		maxRunningBytes: maxRunningBytes,
-		options:         options, group: self.Server.Group, zone: self.Zone,
-		updates: make(chan struct{}, 1), jobBytes: semaphore.NewWeighted(maxRunningBytes),
+		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1), window: newWindow(options.MemoryLimit),
+		localTurn: make(chan struct{}, 1), lagStartTimes: lagStartTimes, streams: map[streamKey]*stream{},
 	}
 }
 
@@ -164,12 +168,12 @@ func (s *Scheduler) startWorkers(ctx context.Context, workers *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for ; s.activeWorkerCount < min(workerCount, s.countQueuedTasks()); s.activeWorkerCount++ {
-		workers.Go(func() { s.runWorker(ctx) })
+		workers.Go(func() { s.runWorker(ctx, workers) })
 	}
 }
 
 // runWorker repairs spans until none is queued.
-func (s *Scheduler) runWorker(ctx context.Context) {
+func (s *Scheduler) runWorker(ctx context.Context, workers *sync.WaitGroup) {
 	for {
 		s.mutex.Lock()
 		if ctx.Err() != nil || s.activeWorkerCount > s.countQueuedTasks() {
@@ -177,9 +181,9 @@ func (s *Scheduler) runWorker(ctx context.Context) {
 			s.mutex.Unlock()
 			return
 		}
-		task, claimed := s.claimSpan()
+		claimed := s.claimSpan()
 		s.mutex.Unlock()
-		if task == nil || !s.repairSpan(ctx, task, claimed) {
+		if claimed == nil || !s.runRound(ctx, claimed, workers) {
 			_ = wait.Sleep(ctx, pollInterval)
 		}
 	}
@@ -190,4 +194,10 @@ func (s *Scheduler) getLimits() topology.RepairLimits {
 		return clusterMap.Repair
 	}
 	return topology.RepairLimits{}
+}
+
+func (s *Scheduler) withLock(update func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update()
 }

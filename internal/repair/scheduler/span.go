@@ -44,11 +44,11 @@ func summarizeLosses(losses []loss) *span {
 	if len(losses) == 0 {
 		return nil
 	}
-	total := &span{sequenceRange: sequenceRange{losses[0].entry.Sequence - 1, losses[len(losses)-1].entry.Sequence}, margin: losses[0].margin}
+	total := &span{sequenceRange: sequenceRange{losses[0].Sequence - 1, losses[len(losses)-1].Sequence}, margin: losses[0].Margin}
 	for _, loss := range losses {
 		total.addCounts(&span{
-			segmentCount: 1, remainingBytes: int64(loss.targets.Count()) * loss.entry.ShareLength,
-			margin: loss.margin, maxMissingCount: loss.missingCount,
+			segmentCount: 1, remainingBytes: int64(loss.Targets.Union(loss.appending).Count()) * loss.GetByteCount(),
+			margin: loss.Margin, maxMissingCount: loss.missingCount,
 		})
 	}
 	return total

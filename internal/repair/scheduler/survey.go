@@ -123,10 +123,10 @@ func (s *Scheduler) surveyPage(ctx context.Context, task *task) bool {
 	}
 	entries, covered, err := s.listEntries(ctx, task, next)
 	if err != nil {
-		s.options.Logger.Debug("list a placement's segments", "placement", task.source.ID, "error", err)
+		s.options.Logger.Debug("list a placement's segments", "placement", task.Source.ID, "error", err)
 		return false
 	}
-	found := summarizeLosses(s.assessEntries(ctx, task, entries, false).losses)
+	found := summarizeLosses(s.assessEntries(ctx, task, entries, assessOptions{}).losses)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	task.spans.replaceRange(covered, len(entries), found)
@@ -139,7 +139,7 @@ func (s *Scheduler) listEntries(ctx context.Context, task *task, requested seque
 	ctx, cancel := context.WithTimeout(ctx, catalogTimeout)
 	defer cancel()
 	limit := int(min(pageLength, requested.last-requested.after))
-	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.source.ID, requested.after, limit)
+	page, err := s.options.Catalog.ListPlacementSegments(ctx, task.Source.ID, requested.after, limit)
 	if err != nil {
 		return nil, sequenceRange{}, err
 	}

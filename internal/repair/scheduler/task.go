@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -18,32 +19,26 @@ const (
 
 type taskKey struct{ source, destination topology.PlacementID }
 
-// task is the work of this group for the segments in the index of source. If destination differs, they move to it.
+// task is the work of this group for the segments in the index of Source. If Destination differs, they move to it.
 type task struct {
-	source, destination topology.Placement
-	// ordinal is the position of source among the placements of its group in this zone. It spreads the dealers.
-	ordinal int
+	planner.Route
 
-	// isSuspended means that the group is leaving source. It repairs nothing there, but its survey still bounds the margin.
+	// isSuspended means that the group is leaving Source. It repairs nothing there, but its survey still bounds the margin.
 	isSuspended     bool
 	survey          surveyState
 	isSurveyRunning bool
 	spans           spanQueue
-	// claimed is the span that a worker repairs, or nil. It is not in spans.
-	claimed *span
-	// lostShareErr belongs to the current round; see recordLostShare.
-	lostShareErr error
-	// rotation counts the jobs, and selects their processing nodes.
-	rotation int
-	// variation changes the helpers and dealers after a fingerprint mismatch.
-	variation uint64
-	// hasWrongHolder is set if a holder has contradicted the others in the current round.
-	hasWrongHolder bool
+	// claims holds the spans of the running rounds. They are disjoint, and not in spans.
+	claims []*span
+	// hasWorker is set while a worker is in one of those rounds.
+	hasWorker bool
+	// verificationCount counts the running calls of verifyBatch.
+	verificationCount int
 }
 
-func (t *task) getKey() taskKey { return taskKey{t.source.ID, t.destination.ID} }
+func (t *task) getKey() taskKey { return taskKey{t.Source.ID, t.Destination.ID} }
 
-func (t *task) isMove() bool { return t.source.ID != t.destination.ID }
+func (t *task) isMove() bool { return t.Source.ID != t.Destination.ID }
 
 // refreshTasks brings the tasks up to date with the map, the index totals and view.
 func (s *Scheduler) refreshTasks(view membership.View) {
@@ -58,6 +53,9 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		s.unsurveyedSlots = nil
 	}
 	needsRestart := s.observeMembers(view.Members, now)
+	if needsRestart {
+		s.memberChangeTime = now
+	}
 	s.counters.sampleRate(now)
 	// A restore brings back segments whose shares are gone, and need not lower a placement's last sequence.
 	if clusterMap.RestoreEpoch != s.restoreEpoch {
@@ -68,7 +66,7 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		if source.Validate(config) != nil {
 			continue
 		}
-		destination := findDestination(config, clusterMap, &source, s.group)
+		destination := planner.FindDestination(config, clusterMap, &source, s.group)
 		isSuspended := destination == nil
 		if isSuspended && !source.HasGroup(s.group) {
 			continue
@@ -77,9 +75,9 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		key := taskKey{source.ID, destination.ID}
 		current := s.tasks[key]
 		// Only a restore changes the groups of a placement.
-		if current == nil || !slices.Equal(current.source.Groups, source.Groups) ||
-			!slices.Equal(current.destination.Groups, destination.Groups) {
-			current = &task{source: source, destination: *destination, ordinal: s.getOrdinal(clusterMap, &source)}
+		if current == nil || !slices.Equal(current.Source.Groups, source.Groups) ||
+			!slices.Equal(current.Destination.Groups, destination.Groups) {
+			current = &task{Route: planner.Route{Source: source, Destination: *destination, Ordinal: planner.GetOrdinal(clusterMap, &source, s.zone)}}
 		}
 		current.isSuspended = isSuspended
 		current.survey.needsRestart = current.survey.needsRestart || needsRestart
@@ -96,17 +94,6 @@ func (s *Scheduler) areSurveysComplete() bool {
 		}
 	}
 	return true
-}
-
-// getOrdinal returns the value of task.ordinal, counted from 1.
-func (s *Scheduler) getOrdinal(clusterMap *topology.Map, source *topology.Placement) int {
-	ordinal := 0
-	for _, placement := range clusterMap.Placements {
-		if placement.ID <= source.ID && placement.HasGroup(source.Groups[s.zone]) {
-			ordinal++
-		}
-	}
-	return ordinal
 }
 
 // observeMembers records members, and reports whether one may have lost shares since the last call.

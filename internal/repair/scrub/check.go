@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -13,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -34,13 +34,15 @@ var errProgressStoreFull = errors.New("the scrub has reached its limit of findin
 type batch struct {
 	code    *mrlrc.Code
 	entries []*catalog.IndexEntry
+	// unverifiedParts has, for each entry, the part that some holder has not verified, or all of it.
+	unverifiedParts []planner.Segment
 	// holders take part in the checks. unverified lists those with an unverified share of some entry, and replaceable of all.
 	holders, unverified, replaceable []topology.ServerID
 	// suspects have been removed from holders, because they contradicted them.
 	suspects []topology.ServerID
 }
 
-// checkRun checks segments of one placement. Only variation may be used concurrently.
+// checkRun checks segments of one placement.
 type checkRun struct {
 	*CodewordChecker
 	config    *topology.Config
@@ -52,8 +54,6 @@ type checkRun struct {
 	isLimitedToVerifiable bool
 	// comparedServers, if set, are the only holders: the source of a move and its successor.
 	comparedServers []topology.ServerID
-	// variation selects the helpers and dealers. It stays while jobs succeed, so that connections are reused.
-	variation atomic.Uint64
 	// initialRequestCount is recheckRequestCount at the start of the run.
 	initialRequestCount uint64
 
@@ -119,7 +119,7 @@ func (r *checkRun) checkEntries(ctx context.Context, entries []*catalog.IndexEnt
 	}
 	for len(entries) > 0 {
 		chunk := takeChunk(entries)
-		if err := r.checkChunk(ctx, chunk, repair.FailureCounts{}, 0); err != nil {
+		if err := r.checkChunk(ctx, chunk, planner.FailureCounts{}, 0); err != nil {
 			return err
 		}
 		entries = entries[len(chunk):]
@@ -135,7 +135,7 @@ func (r *checkRun) checkEntries(ctx context.Context, entries []*catalog.IndexEnt
 
 // checkChunk probes for entries and checks them. It halves a batch in which some share is wrong or corrupt, so that the
 // failure affects no other segment. failures names the servers of the failureCount earlier failures for these entries.
-func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry, failures repair.FailureCounts, failureCount int) error {
+func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry, failures planner.FailureCounts, failureCount int) error {
 	for _, b := range r.findBatches(ctx, entries, failures) {
 		err := r.checkBatch(ctx, b)
 		isMismatch := errors.Is(err, repair.ErrMismatch)
@@ -184,17 +184,39 @@ func (r *checkRun) checkBatch(ctx context.Context, b *batch) error {
 		if err == nil {
 			return r.replaceShares(ctx, b)
 		}
-		b.holders, b.suspects = removeServers(b.holders, wrong), slices.Concat(b.suspects, wrong)
+		b.holders, b.suspects = planner.RemoveServers(b.holders, wrong), slices.Concat(b.suspects, wrong)
 		if len(wrong) == 0 || r.config.Shape.GetRank(r.config.GetShareIndexes(b.holders)) <= b.code.GetDimension() ||
-			len(b.entries) > 1 && (len(removeServers(wrong, b.replaceable)) > 0 || b.listShares().ByteCount > maxReplacedBytes) {
+			len(b.entries) > 1 && (len(planner.RemoveServers(wrong, b.replaceable)) > 0 || r.buildBatch(b, nil).GetByteCount() > maxReplacedBytes) {
 			return err
 		}
 	}
 }
 
+// buildBatch returns the check of b or, with targets, the replacement of their shares.
+func (r *checkRun) buildBatch(b *batch, targets []topology.ServerID) *planner.Batch {
+	built := &planner.Batch{
+		Kind: planner.Replacement, Code: b.code, Placement: r.placement, Segments: slices.Clone(b.unverifiedParts),
+		Holders: b.holders, Targets: targets, Suspects: b.suspects,
+	}
+	targetIndexes := r.config.GetShareIndexes(targets)
+	built.Candidates = slices.DeleteFunc(slices.Clone(b.holders), func(holder topology.ServerID) bool {
+		index, _ := r.config.GetShareIndex(holder)
+		return targetIndexes.Has(index)
+	})
+	if len(targets) == 0 {
+		built.Kind, built.Verifiers = planner.Check, intersectServers(b.unverified, b.holders)
+	}
+	if len(targets) == 0 && !r.isLimitedToVerifiable {
+		for position := range built.Segments {
+			built.Segments[position].Offset = 0
+		}
+	}
+	return built
+}
+
 // findWrongHolders checks the batch. After repair.ErrMismatch it returns the holders that are suspected, if any.
 func (r *checkRun) findWrongHolders(ctx context.Context, b *batch) ([]topology.ServerID, error) {
-	err := r.runJobs(ctx, b, nil)
+	err := r.options.RunBatch(ctx, r.buildBatch(b, nil))
 	if mismatch, isMismatch := errors.AsType[*repair.MismatchError](err); isMismatch {
 		return mismatch.WrongHolders, err
 	}
@@ -212,13 +234,13 @@ func (r *checkRun) replaceShares(ctx context.Context, b *batch) error {
 	replaceable := intersectServers(b.suspects, b.replaceable)
 	for len(replaceable) > 0 {
 		targets := slices.DeleteFunc(slices.Clone(replaceable), func(server topology.ServerID) bool { return server.Group != replaceable[0].Group })
-		err := r.runJobs(ctx, b, targets)
+		err := r.options.RunBatch(ctx, r.buildBatch(b, targets))
 		if errors.Is(err, errcode.ErrPrecondition) || errors.Is(err, errcode.ErrInvalid) {
 			return errors.Join(repair.ErrMismatch, err)
 		} else if err != nil {
 			return err
 		}
-		replaceable, b.suspects = removeServers(replaceable, targets), removeServers(b.suspects, targets)
+		replaceable, b.suspects = planner.RemoveServers(replaceable, targets), planner.RemoveServers(b.suspects, targets)
 		r.replacedShareCount.Add(int64(len(targets) * len(b.entries)))
 		r.options.Logger.Warn("replaced unverified shares that contradicted the other holders", "placement", r.placement, "servers", targets,
 			"segment_count", len(b.entries), "first_segment", b.entries[0].ID.String())
@@ -234,7 +256,7 @@ func (r *checkRun) reportFinding(ctx context.Context, b *batch) error {
 	entry, groups := b.entries[0], r.listProbedGroups()
 	finding := Finding{
 		Segment: entry.ID, Descriptor: entry.Descriptor, ShareLength: entry.ShareLength,
-		Suspects: slices.Concat(r.comparedServers, removeServers(b.suspects, r.comparedServers)), IsOwn: true, IsOfMovedShare: r.comparedServers != nil,
+		Suspects: slices.Concat(r.comparedServers, planner.RemoveServers(b.suspects, r.comparedServers)), IsOwn: true, IsOfMovedShare: r.comparedServers != nil,
 	}
 	for _, suspect := range finding.Suspects {
 		groups = append(groups, suspect.Group)

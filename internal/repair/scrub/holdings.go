@@ -1,6 +1,7 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
@@ -18,6 +20,10 @@ type holding struct {
 	entry *catalog.IndexEntry
 	// unverified is a part of holders.
 	holders, unverified []topology.ServerID
+	// verifiedLengths has an element for each of unverified.
+	verifiedLengths []int64
+	// position is that on the first holder's disk.
+	position uint64
 }
 
 func newHoldings(entries []*catalog.IndexEntry) []*holding {
@@ -31,15 +37,11 @@ func newHoldings(entries []*catalog.IndexEntry) []*holding {
 // lacksVerifiedHolders reports whether the segment has unverified shares, and too few others to verify them.
 func (h *holding) lacksVerifiedHolders(config *topology.Config) bool {
 	return len(h.unverified) > 0 &&
-		!repair.CanVerify(config, config.GetShareIndexes(removeServers(h.holders, h.unverified)), h.entry.Descriptor.Dimension)
-}
-
-func removeServers(servers, removed []topology.ServerID) []topology.ServerID {
-	return slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return slices.Contains(removed, server) })
+		!repair.CanVerify(config, config.GetShareIndexes(planner.RemoveServers(h.holders, h.unverified)), h.entry.Descriptor.Dimension)
 }
 
 func intersectServers(a, b []topology.ServerID) []topology.ServerID {
-	return removeServers(a, removeServers(a, b))
+	return planner.RemoveServers(a, planner.RemoveServers(a, b))
 }
 
 // probeGroups adds to holdings what the live servers of groups store, and returns the servers that answered.
@@ -49,13 +51,15 @@ func (c *CodewordChecker) probeGroups(ctx context.Context, groups []topology.Gro
 	}
 	config, request := c.getConfig(), &shareapi.ProbeRequest{}
 	for _, held := range holdings {
-		request.Segments = append(request.Segments, held.entry.ID)
+		survey.AddSegment(request, held.entry.ID, &held.entry.Descriptor, held.entry.ShareLength)
 	}
 	results := make([]*survey.Result, len(groups))
 	var probes sync.WaitGroup
 	for position, group := range groups {
+		groupRequest := *request
+		groupRequest.IncludesDetails = group == c.self.Group || len(request.Lengths) > 0
 		probes.Go(func() {
-			results[position] = survey.ProbeServers(ctx, c.options.Client, config, c.listLiveServers(group), request, requestTimeout)
+			results[position] = survey.ProbeServers(ctx, c.options.Client, config, c.listLiveServers(group), &groupRequest, requestTimeout)
 		})
 	}
 	probes.Wait()
@@ -65,10 +69,11 @@ func (c *CodewordChecker) probeGroups(ctx context.Context, groups []topology.Gro
 			answered = append(answered, server)
 			for position, held := range holdings {
 				if result.Holders[position].Has(index) {
-					held.holders = append(held.holders, server)
+					held.holders, held.position = append(held.holders, server), cmp.Or(held.position, result.GetDetails(index, position).Position)
 				}
 				if result.Unverified[position].Has(index) {
 					held.unverified = append(held.unverified, server)
+					held.verifiedLengths = append(held.verifiedLengths, result.GetDetails(index, position).VerifiedLength)
 				}
 			}
 		}
@@ -80,7 +85,7 @@ func (c *CodewordChecker) probeGroups(ctx context.Context, groups []topology.Gro
 // of their zones: the source of a move keeps its shares until the new ones are verified, and may have returned since.
 func (r *checkRun) findHoldings(ctx context.Context, entries []*catalog.IndexEntry) []*holding {
 	holdings, groups := newHoldings(entries), r.listProbedGroups()
-	r.isComplete = len(removeServers(r.requiredServers, r.probeGroups(ctx, groups, holdings))) == 0 && r.isComplete
+	r.isComplete = len(planner.RemoveServers(r.requiredServers, r.probeGroups(ctx, groups, holdings))) == 0 && r.isComplete
 	var unverifiable []*holding
 	isZoneUnverified := make([]bool, r.config.Shape.ZoneCount)
 	for _, held := range holdings {
@@ -103,7 +108,7 @@ func (r *checkRun) findHoldings(ctx context.Context, entries []*catalog.IndexEnt
 
 // findBatches returns one batch for each dimension and set of holders, in the order of their first entries. It leaves out
 // the servers that failures excludes.
-func (r *checkRun) findBatches(ctx context.Context, entries []*catalog.IndexEntry, failures repair.FailureCounts) (batches []*batch) {
+func (r *checkRun) findBatches(ctx context.Context, entries []*catalog.IndexEntry, failures planner.FailureCounts) (batches []*batch) {
 	if r.comparedServers != nil {
 		return r.listComparisonBatches(entries)
 	}
@@ -130,8 +135,10 @@ func (r *checkRun) findBatches(ctx context.Context, entries []*catalog.IndexEntr
 			batches = append(batches, byKey[key])
 		}
 		current := byKey[key]
-		current.entries = append(current.entries, held.entry)
-		current.unverified = append(current.unverified, removeServers(held.unverified, current.unverified)...)
+		unverifiedPart := planner.Segment{IndexEntry: held.entry, Position: held.position}
+		unverifiedPart.SetOffset(held.verifiedLengths)
+		current.entries, current.unverifiedParts = append(current.entries, held.entry), append(current.unverifiedParts, unverifiedPart)
+		current.unverified = append(current.unverified, planner.RemoveServers(held.unverified, current.unverified)...)
 		current.replaceable = intersectServers(current.replaceable, held.unverified)
 	}
 	return batches

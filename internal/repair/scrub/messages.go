@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -133,7 +134,7 @@ func fetchProgressStores(ctx context.Context, client *transport.Client, servers 
 func (c *CodewordChecker) mergeProgressStores(ctx context.Context, members []topology.ServerID) {
 	merged, copies := &progressContents{}, []*progressContents{}
 	// The next merge covers a member that does not answer.
-	_ = fetchProgressStores(ctx, c.options.Client, append(removeServers(members, []topology.ServerID{c.self}), c.self), func(contents *progressContents) {
+	_ = fetchProgressStores(ctx, c.options.Client, append(planner.RemoveServers(members, []topology.ServerID{c.self}), c.self), func(contents *progressContents) {
 		// A full progress store lacks findings after every merge.
 		if len(contents.Findings) < maxFindingCount {
 			copies = append(copies, contents)
@@ -167,7 +168,7 @@ func (c *CodewordChecker) mergeProgressStores(ctx context.Context, members []top
 func (c *CodewordChecker) publishUpdate(ctx context.Context, update *progressUpdate, otherGroups []topology.GroupID) {
 	c.applyUpdate(c.self, update)
 	groups := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(otherGroups), c.self.Group))))
-	sendUpdate(ctx, c.options.Client, removeServers(c.listLiveServers(groups...), []topology.ServerID{c.self}), update)
+	sendUpdate(ctx, c.options.Client, planner.RemoveServers(c.listLiveServers(groups...), []topology.ServerID{c.self}), update)
 }
 
 // applyUpdate takes findings from any server, and passes only from this group. So a lying server cannot clear a finding in

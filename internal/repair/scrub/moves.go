@@ -1,10 +1,13 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -14,12 +17,15 @@ import (
 func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
 	contents := c.progressStore.getContents()
 	var entries []*catalog.IndexEntry
+	positions := map[segment.ID]uint64{}
 	for _, id := range ids {
 		position, hasFinding := contents.findFinding(id)
 		if info, isStored := c.options.Store.Stat(id); isStored && (!hasFinding || !contents.Findings[position].IsOfMovedShare) {
 			entries = append(entries, &catalog.IndexEntry{ID: id, Descriptor: info.Descriptor, ShareLength: info.Length})
+			positions[id] = info.Generation
 		}
 	}
+	slices.SortFunc(entries, func(a, b *catalog.IndexEntry) int { return cmp.Compare(positions[a.ID], positions[b.ID]) })
 	if c.isPaused() {
 		return nil
 	}
@@ -38,7 +44,7 @@ func (r *checkRun) listComparisonBatches(entries []*catalog.IndexEntry) (batches
 		b.code, _ = r.config.GetCode(dimension) // It accepts each of ListDimensions.
 		for _, entry := range entries {
 			if entry.Descriptor.Dimension == dimension {
-				b.entries = append(b.entries, entry)
+				b.entries, b.unverifiedParts = append(b.entries, entry), append(b.unverifiedParts, planner.Segment{IndexEntry: entry})
 			}
 		}
 		if len(b.entries) > 0 {

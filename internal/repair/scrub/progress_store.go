@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/vfsfile"
 	"github.com/tinmoor/coset/internal/wait"
@@ -121,7 +122,7 @@ func (p *progressContents) addFinding(added Finding) (isNew bool) {
 	if added.IsOwn {
 		first, second = second, first
 	}
-	suspects := slices.Concat(first.Suspects, removeServers(second.Suspects, first.Suspects))
+	suspects := slices.Concat(first.Suspects, planner.RemoveServers(second.Suspects, first.Suspects))
 	first.Suspects, first.IsOfMovedShare = suspects[:min(len(suspects), maxSuspectCount)], first.IsOfMovedShare || second.IsOfMovedShare
 	p.Findings[position] = first
 	return !exists

@@ -1,7 +1,7 @@
 // Package scrub checks that the shares of each segment form a codeword. It finds what fingerprints cannot: wrong shares that
 // a lying server made. It replaces those that are unverified, and reports the others. See docs/scrub.md.
 //
-// The package selects what to check. The repair scheduler admits and cancels the jobs.
+// The package selects what to check. The repair scheduler plans and runs the jobs.
 package scrub
 
 import (
@@ -22,6 +22,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -63,8 +64,8 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	IsCoordinator func() bool
-	// RunJob runs a job under the operator's limits.
-	RunJob func(context.Context, *repair.Job) error
+	// RunBatch is that of scheduler.Scheduler.
+	RunBatch func(context.Context, *planner.Batch) error
 }
 
 // CodewordChecker runs on every server. On a group's coordinator it does that group's part of the cluster's scrub. On the

@@ -18,7 +18,7 @@ type acquireRequest struct {
 	Resource resourceID
 	// ByteCount is the most that the sender could use.
 	ByteCount int
-	// OrderNanoseconds is the request's position in the queue; see getOrderTime.
+	// OrderNanoseconds is the request's position in the queue; see GetOrderTime.
 	OrderNanoseconds     int64
 	IsUrgent, HasClients bool
 }

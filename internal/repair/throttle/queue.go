@@ -11,8 +11,8 @@ import (
 // levelLead is the time by which each level of priority moves a job ahead in a queue. A finite lead starves no job.
 const levelLead = time.Minute
 
-// getOrderTime returns the job's start less its lead. The earliest goes first, so that jobs end one after the other.
-func getOrderTime(work Work) time.Time {
+// GetOrderTime returns the job's start less its lead. The earliest goes first, so that jobs end one after the other.
+func GetOrderTime(work Work) time.Time {
 	level := min(maxLevel, min(maxLevel, max(0, work.Priority.RiskLevel))+min(maxLevel, max(0, work.Priority.UrgencyLevel)))
 	start := work.JobStart.Round(0)
 	if work.Priority.StartNanoseconds != 0 {

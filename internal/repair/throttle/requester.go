@@ -70,7 +70,7 @@ func (p leasePart) finish(isDelivered bool) {
 // acquire returns a part of at most byteCount bytes.
 func (r *requester) acquire(ctx context.Context, work Work, byteCount int) (leasePart, error) {
 	r.mutex.Lock()
-	queued := r.steps.add(getOrderTime(work), byteCount)
+	queued := r.steps.add(GetOrderTime(work), byteCount)
 	queued.work = work
 	r.requestGrantLocked()
 	r.mutex.Unlock()

@@ -98,7 +98,7 @@ func (a *coreAccount) admitStepsLocked() {
 func (a *coreAccount) admitStep(ctx context.Context, work Work, permit *Permit, admitRest func() error) error {
 	stopWait := measureWait(&permit.Waits[Host])
 	a.mutex.Lock()
-	queued := a.steps.add(getOrderTime(work), 1)
+	queued := a.steps.add(GetOrderTime(work), 1)
 	queued.work = work
 	a.admitStepsLocked()
 	a.mutex.Unlock()

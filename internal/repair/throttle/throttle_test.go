@@ -109,7 +109,7 @@ func TestQueueOrdersByStartAndLevel(t *testing.T) {
 		{RiskLevel: 1, StartNanoseconds: int64(2 * levelLead)}, {RiskLevel: 1, StartNanoseconds: int64(2*levelLead + 1)},
 		{RiskLevel: 2, StartNanoseconds: int64(2*levelLead + 2)}, {StartNanoseconds: -1},
 	} {
-		steps.add(getOrderTime(Work{Priority: priority}), index)
+		steps.add(GetOrderTime(Work{Priority: priority}), index)
 	}
 	for _, expected := range []int{3, 2, 0, 1} {
 		require.Equal(t, expected, steps.getFirst().byteCount)

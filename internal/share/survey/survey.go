@@ -5,7 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
@@ -24,6 +26,26 @@ type Result struct {
 	Disks []topology.DiskID
 	// Failures holds the error of each probed server that did not answer.
 	Failures map[topology.ServerID]error
+
+	// responses is indexed by share index.
+	responses []shareapi.ProbeResponse
+}
+
+// NewRequest returns a probe for entries of placement. The share of an extent counts as stored from the length of its entry.
+func NewRequest(placement topology.PlacementID, entries []*catalog.IndexEntry) *shareapi.ProbeRequest {
+	request := &shareapi.ProbeRequest{Placement: placement}
+	for _, entry := range entries {
+		AddSegment(request, entry.ID, &entry.Descriptor, entry.ShareLength)
+	}
+	return request
+}
+
+// AddSegment adds a segment to request, with its shareLength if it is an extent.
+func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segment.Descriptor, shareLength int64) {
+	if !descriptor.IsExtent {
+		shareLength = 0
+	}
+	request.AddSegment(id, shareLength)
 }
 
 // ProbeServers sends request to servers, which must have distinct share indexes, and waits at most timeout for their answers.
@@ -33,6 +55,7 @@ func ProbeServers(ctx context.Context, client *transport.Client, config *topolog
 		Holders:    make([]mrlrc.ShareSet, len(request.Segments)),
 		Unverified: make([]mrlrc.ShareSet, len(request.Segments)),
 		Disks:      make([]topology.DiskID, config.CountShares()),
+		responses:  make([]shareapi.ProbeResponse, config.CountShares()),
 		Failures:   map[topology.ServerID]error{},
 	}
 	message := shareapi.Probe.NewMessage(request, nil)
@@ -65,7 +88,7 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 		return errcode.New(errcode.Stale, "server %s is not in configuration %d", call.Server, config.Serial)
 	}
 	r.Answered.Add(index)
-	r.Disks[index] = response.Disk
+	r.Disks[index], r.responses[index] = response.Disk, *response
 	for position := range r.Holders {
 		if response.IsStored(position) {
 			r.Holders[position].Add(index)
@@ -75,6 +98,21 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 		}
 	}
 	return nil
+}
+
+// GetDetails returns what the server of index has answered about the segment at position, if the request had IncludesDetails.
+func (r *Result) GetDetails(index, position int) shareapi.ShareDetails {
+	return r.responses[index].GetDetails(position)
+}
+
+// GetDiskPosition returns the ShareDetails.Position of the first holder of the segment at position that has stated one, or 0.
+func (r *Result) GetDiskPosition(position int) uint64 {
+	for index := range r.Holders[position].All() {
+		if diskPosition := r.GetDetails(index, position).Position; diskPosition != 0 {
+			return diskPosition
+		}
+	}
+	return 0
 }
 
 // GetVerified returns the holders of the segment at position whose shares are verified.

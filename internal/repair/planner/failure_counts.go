@@ -1,4 +1,4 @@
-package repair
+package planner
 
 import (
 	"maps"

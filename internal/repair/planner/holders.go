@@ -1,4 +1,4 @@
-package scheduler
+package planner
 
 import (
 	"cmp"
@@ -7,30 +7,30 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// remoteHolders holds the share indexes that other groups store. While a placement moves, a zone has two groups that may
+// RemoteHolders holds the share indexes that other groups store. While a placement moves, a zone has two groups that may
 // store the same index.
-type remoteHolders struct {
-	// atSource is stored at the source placement, and atSuccessor in the groups of successor that the source lacks.
-	atSource, atSuccessor mrlrc.ShareSet
-	// successor is nil if the source does not move.
-	successor *topology.Placement
+type RemoteHolders struct {
+	// AtSource is stored at the source placement, and AtSuccessor in the groups of Successor that the source lacks.
+	AtSource, AtSuccessor mrlrc.ShareSet
+	// Successor is nil if the source does not move.
+	Successor *topology.Placement
 }
 
 // GetIndexes returns the indexes that any of the groups stores.
-func (h remoteHolders) GetIndexes() mrlrc.ShareSet { return h.atSource.Union(h.atSuccessor) }
+func (h RemoteHolders) GetIndexes() mrlrc.ShareSet { return h.AtSource.Union(h.AtSuccessor) }
 
 // IsEmpty reports whether no other group stores a share.
-func (h remoteHolders) IsEmpty() bool { return h.GetIndexes().IsEmpty() }
+func (h RemoteHolders) IsEmpty() bool { return h.GetIndexes().IsEmpty() }
 
 // Subtract returns the holders of the indexes that are not in excluded.
-func (h remoteHolders) Subtract(excluded mrlrc.ShareSet) remoteHolders {
-	return remoteHolders{h.atSource.Subtract(excluded), h.atSuccessor.Subtract(excluded), h.successor}
+func (h RemoteHolders) Subtract(excluded mrlrc.ShareSet) RemoteHolders {
+	return RemoteHolders{h.AtSource.Subtract(excluded), h.AtSuccessor.Subtract(excluded), h.Successor}
 }
 
 // Intersect returns the servers that are in both h and other, which must come from one assessment.
-func (h remoteHolders) Intersect(other remoteHolders) remoteHolders {
-	successor := cmp.Or(h.successor, other.successor)
-	return remoteHolders{h.atSource.Intersect(other.atSource), h.atSuccessor.Intersect(other.atSuccessor), successor}
+func (h RemoteHolders) Intersect(other RemoteHolders) RemoteHolders {
+	successor := cmp.Or(h.Successor, other.Successor)
+	return RemoteHolders{h.AtSource.Intersect(other.AtSource), h.AtSuccessor.Intersect(other.AtSuccessor), successor}
 }
 
 // selectTargets returns a maximal part of missing that one job can rebuild from the indexes in stored.
@@ -53,18 +53,18 @@ func selectTargets(code *mrlrc.Code, stored, missing mrlrc.ShareSet) mrlrc.Share
 	return targets
 }
 
-// findSuccessor returns the placement to which the segments of source move, or nil.
-func findSuccessor(config *topology.Config, clusterMap *topology.Map, source *topology.Placement) *topology.Placement {
+// FindSuccessor returns the placement to which the segments of source move, or nil.
+func FindSuccessor(config *topology.Config, clusterMap *topology.Map, source *topology.Placement) *topology.Placement {
 	if successor := clusterMap.FindPlacement(source.Successor); successor != nil && successor.Validate(config) == nil {
 		return successor
 	}
 	return nil
 }
 
-// findDestination returns the placement for which group must hold the segments of source, or nil.
-func findDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement,
+// FindDestination returns the placement for which group must hold the segments of source, or nil.
+func FindDestination(config *topology.Config, clusterMap *topology.Map, source *topology.Placement,
 	group topology.GroupID) *topology.Placement {
-	successor := findSuccessor(config, clusterMap, source)
+	successor := FindSuccessor(config, clusterMap, source)
 	isInSuccessor := successor != nil && successor.HasGroup(group)
 	switch {
 	case !source.HasGroup(group) && isInSuccessor:
@@ -88,4 +88,17 @@ func canCompleteMove(config *topology.Config, clusterMap *topology.Map, source, 
 		}
 	}
 	return config.SatisfiesWriteRule(holders, config.Dimension)
+}
+
+// ListOtherGroups returns the groups of source, and the further groups of successor, which may be nil. Both omit self.
+func ListOtherGroups(source, successor *topology.Placement, self topology.GroupID) (sourceGroups, successorGroups []topology.GroupID) {
+	for zone, group := range source.Groups {
+		if group != self {
+			sourceGroups = append(sourceGroups, group)
+		}
+		if successor != nil && successor.Groups[zone] != group && successor.Groups[zone] != self {
+			successorGroups = append(successorGroups, successor.Groups[zone])
+		}
+	}
+	return sourceGroups, successorGroups
 }

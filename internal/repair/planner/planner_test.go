@@ -1,4 +1,4 @@
-package scheduler
+package planner
 
 import (
 	"fmt"
@@ -87,21 +87,23 @@ func (m *repairModel) buildMap() *topology.Map {
 // runRound runs one round of group's scheduler, and reports whether it rebuilt a share.
 func (m *repairModel) runRound(clusterMap *topology.Map, group topology.GroupID) (bool, error) {
 	source := &m.placements[0]
-	destination := findDestination(m.config, clusterMap, source, group)
-	current := loss{entry: &m.entry, targets: m.getIndexes(stateEmpty, group), members: m.getIndexes(stateHolder, group)}
-	if destination == nil || current.targets.IsEmpty() {
+	destination := FindDestination(m.config, clusterMap, source, group)
+	current := Loss{Segment: Segment{IndexEntry: &m.entry}, Targets: m.getIndexes(stateEmpty, group), Members: m.getIndexes(stateHolder, group)}
+	if destination == nil || current.Targets.IsEmpty() {
 		return false, nil
 	}
-	if current.needsOtherGroups(m.config.Shape, m.avoidsLocalRepair) {
-		current.others.successor = findSuccessor(m.config, clusterMap, source)
-		sourceGroups, successorGroups := listOtherGroups(source, current.others.successor, group)
-		current.others.atSource, current.others.atSuccessor = m.getIndexes(stateHolder, sourceGroups...), m.getIndexes(stateHolder, successorGroups...)
+	if current.NeedsOtherGroups(m.config.Shape, m.avoidsLocalRepair) {
+		current.Others.Successor = FindSuccessor(m.config, clusterMap, source)
+		sourceGroups, successorGroups := ListOtherGroups(source, current.Others.Successor, group)
+		current.Others.AtSource, current.Others.AtSuccessor = m.getIndexes(stateHolder, sourceGroups...), m.getIndexes(stateHolder, successorGroups...)
 	}
-	batches, _ := buildBatches(m.config, []loss{current}, m.avoidsLocalRepair)
-	planner := &jobPlanner{config: m.config, clusterMap: clusterMap, source: source, destination: destination, ordinal: 1}
+	route := &Route{Source: *source, Destination: *destination, Ordinal: 1}
+	batches, _ := route.BuildBatches(m.config, []Loss{current}, m.avoidsLocalRepair)
+	planner := &Planner{Config: m.config, ClusterMap: clusterMap, Ordinal: 1}
 	for _, batch := range batches {
-		for ranges := range batch.splitJobs() {
-			job, err := planner.buildJob(batch, ranges, 0)
+		for splitter := NewSplitter(batch.Segments, repair.MaxJobBytes); !splitter.IsEmpty(); {
+			ranges, _ := TakeJob(splitter)
+			job, err := planner.BuildJob(batch, ranges, 0, 0)
 			if err == nil {
 				err = m.applyPlan(&job.Plan)
 			}
