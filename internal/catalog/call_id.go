@@ -1,6 +1,9 @@
 package catalog
 
-import "context"
+import (
+	"context"
+	"strings"
+)
 
 // CallID is drawn by a client for each query, so that the audit log has one record of it however many voters answer. It follows the
 // lineage, if there is one, in the body of a request. A voter of release 0.4.0 ignores a body that has no lineage.
@@ -40,4 +43,40 @@ func SplitRequestBody(body []byte) (lineage []byte, id CallID, person string) {
 		return lineage, CallID(body[requestLineageSize:]), string(body[personStart:min(len(body), personStart+MaxPersonLength)])
 	}
 	return body, id, ""
+}
+
+// MaxPersonLength limits the bytes of a person's name.
+const MaxPersonLength = 512
+
+// personSeparator follows the lab in an AuditRecord.Caller that has a person. No lab's name has a space.
+const personSeparator = " for "
+
+type personKey struct{}
+
+// WithPerson returns a context whose requests the audit log attributes to person. That is the calling lab's assertion.
+func WithPerson(ctx context.Context, person string) context.Context {
+	if person == GetPerson(ctx) {
+		return ctx
+	}
+	return context.WithValue(ctx, personKey{}, person)
+}
+
+// GetPerson returns the name that WithPerson has set, or "".
+func GetPerson(ctx context.Context) string {
+	person, _ := ctx.Value(personKey{}).(string)
+	return person
+}
+
+// FormatCaller returns the AuditRecord.Caller of a request that lab has made for person, which may be empty.
+func FormatCaller(lab, person string) string {
+	if person == "" {
+		return lab
+	}
+	return lab + personSeparator + person
+}
+
+// SplitCaller is the inverse of FormatCaller.
+func (r *AuditRecord) SplitCaller() (lab, person string) {
+	lab, person, _ = strings.Cut(r.Caller, personSeparator)
+	return lab, person
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset/internal/fdlimit"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/clientsettings"
 	"github.com/tinmoor/coset/internal/gateway/laterequest"
 	"github.com/tinmoor/coset/internal/gateway/signature"
@@ -52,7 +53,7 @@ func newGatewayCommand(shared *base.Flags) *cobra.Command {
 	set := command.Flags()
 	set.StringVar(&flags.envFile, "env-file", "", "`FILE` for a shell script with the client settings; the directory FILE.d gets the key pair")
 	set.StringVar(&flags.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` of the S3 endpoint; any but a loopback address needs TLS")
-	set.StringVar(&flags.keysFile, "keys", "", "TOML `FILE` with key pairs and their limits; it is reloaded when it changes")
+	set.StringVar(&flags.keysFile, "keys", "", "TOML `FILE` with key pairs, and roles for people who sign in; it is reloaded when it changes")
 	set.StringVar(&flags.accessLogFile, "access-log", "", "`FILE` to which one JSON line per request is appended; - is standard error, the default with a keys file")
 	set.StringSliceVar(&flags.domains, "domain", nil, "`NAME` under which clients reach the gateway; BUCKET.NAME is then virtual-hosted")
 	set.StringVar(&flags.certificateFile, "tls-certificate", "", "PEM `FILE` with the endpoint's certificate chain")
@@ -75,7 +76,12 @@ func runGateway(command *cobra.Command, shared *base.Flags, flags gatewayFlags) 
 	}
 	options := flags.getOptions(command, settings)
 	if options.Credentials == (signature.Credentials{}) && options.KeysFile == "" {
-		if options.Credentials, err = deriveKeyPair(settings); err != nil {
+		if options.Credentials, err = deriveFromKeyFile(settings, auth.DeriveCredentials); err != nil {
+			return err
+		}
+	}
+	if options.KeysFile != "" {
+		if options.SessionSecret, err = deriveFromKeyFile(settings, auth.DeriveSessionSecret); err != nil {
 			return err
 		}
 	}

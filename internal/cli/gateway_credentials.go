@@ -27,6 +27,9 @@ func newGatewayCredentialsCommand() *cobra.Command {
 				return errcode.New(errcode.Config, "no client settings: load those that coset gateway prints, or pass --settings")
 			}
 			source, err := clientsettings.LoadSource(path)
+			if err == nil {
+				source, err = source.SignIn(command.Context())
+			}
 			if err != nil {
 				return err
 			}

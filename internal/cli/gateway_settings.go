@@ -35,12 +35,13 @@ func getConfiguredKeyPair(settings config.Client) signature.Credentials {
 	}
 }
 
-func deriveKeyPair(settings config.Client) (signature.Credentials, error) {
+// deriveFromKeyFile applies derive to the client's private key.
+func deriveFromKeyFile[Secret any](settings config.Client, derive func(keyPEM []byte) (Secret, error)) (secret Secret, err error) {
 	keyPEM, err := textfile.Read(settings.KeyFile, textfile.MaxSize)
 	if err != nil {
-		return signature.Credentials{}, errcode.New(errcode.Config, "key_file: %w", err)
+		return secret, errcode.New(errcode.Config, "key_file: %w", err)
 	}
-	return auth.DeriveCredentials(keyPEM)
+	return derive(keyPEM)
 }
 
 // announceGateway prints a shell script that loads the client settings of source, and writes them to envFile unless that is empty.
@@ -114,10 +115,11 @@ func newGatewaySettingsCommand(shared *base.Flags) *cobra.Command {
 	var source clientsettings.Source
 	var envFile string
 	command := &cobra.Command{
-		Use:   "settings --endpoint URL [--env-file FILE]",
+		Use:   "settings --endpoint URL [--env-file FILE] [--role NAME --token-file FILE]",
 		Short: "Write the client settings for a gateway that runs elsewhere, or for your own key pair",
 		Long: "Write the client settings for a gateway, and print the shell command that loads them.\n\n" +
-			"The key pair comes from " + accessKeyVariable + " and " + secretKeyVariable + ", or else from the client configuration.",
+			"The key pair comes from " + accessKeyVariable + " and " + secretKeyVariable + ", or else from the client configuration.\n" +
+			"With --role, each process signs in with the OIDC token that --token-file then holds.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := completeSource(&source, shared); err != nil {
@@ -128,7 +130,7 @@ func newGatewaySettingsCommand(shared *base.Flags) *cobra.Command {
 				if err != nil {
 					return errcode.New(errcode.Config, "%w; pass --env-file", err)
 				}
-				hash := sha256.Sum256([]byte(source.Endpoint + " " + source.AccessKey))
+				hash := sha256.Sum256([]byte(source.Endpoint + " " + source.AccessKey + source.Role))
 				envFile = filepath.Join(directory, "coset", fmt.Sprintf("gateway-%x.sh", hash[:6]))
 			}
 			loadCommand, err := writeClientSettings(source, envFile)
@@ -141,6 +143,8 @@ func newGatewaySettingsCommand(shared *base.Flags) *cobra.Command {
 	command.Flags().StringVar(&source.Endpoint, "endpoint", "", "`URL` of the gateway: https://HOST:PORT")
 	command.Flags().StringVar(&source.CertificateFile, "ca-file", "", "PEM `FILE` with a certificate to trust when a process gets its session token")
 	command.Flags().StringVar(&envFile, "env-file", "", "`FILE` for the settings (default: in the directory coset of your configuration directory)")
+	command.Flags().StringVar(&source.Role, "role", "", "`NAME` of the gateway's role as which you sign in")
+	command.Flags().StringVar(&source.TokenFile, "token-file", "", "`FILE` with your OIDC token")
 	base.RequireFlags(command, "endpoint")
 	return command
 }
@@ -151,12 +155,22 @@ func completeSource(source *clientsettings.Source, shared *base.Flags) error {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.Host == "" || endpoint.String() != endpoint.Scheme+"://"+endpoint.Host {
 		return errcode.New(errcode.Invalid, "--endpoint is %q; expected http://HOST:PORT or https://HOST:PORT", source.Endpoint)
 	}
+	source.Endpoint, source.CertificateFile = endpoint.String(), getAbsolutePath(source.CertificateFile)
+	if source.Role != "" || source.TokenFile != "" {
+		if source.TokenFile = getAbsolutePath(source.TokenFile); source.Role == "" || source.TokenFile == "" {
+			return errcode.New(errcode.Invalid, "--role and --token-file need each other")
+		}
+		if !auth.IsSecureURL(endpoint) {
+			return errcode.New(errcode.Invalid, "--endpoint is %q; an OIDC token needs https or a loopback address", source.Endpoint)
+		}
+		return nil
+	}
 	configPath, configErr := shared.GetConfigPath()
 	pair := getConfiguredKeyPair(config.Client{})
 	if configErr == nil && (pair.AccessKey == "" || pair.SecretKey == "") {
 		settings, err := shared.LoadClientConfig()
 		if pair = getConfiguredKeyPair(settings); err == nil && pair == (signature.Credentials{}) {
-			pair, err = deriveKeyPair(settings)
+			pair, err = deriveFromKeyFile(settings, auth.DeriveCredentials)
 		}
 		if err != nil {
 			return err
@@ -165,9 +179,6 @@ func completeSource(source *clientsettings.Source, shared *base.Flags) error {
 	if err := auth.ValidateCredentials(pair); err != nil {
 		return errcode.New(errcode.Config, "%w; set %s and %s, or pass the gateway's --config", err, accessKeyVariable, secretKeyVariable)
 	}
-	*source = clientsettings.Source{
-		Endpoint: endpoint.String(), AccessKey: pair.AccessKey, SecretKey: pair.SecretKey,
-		CertificateFile: getAbsolutePath(source.CertificateFile), ConfigFile: getAbsolutePath(configPath),
-	}
+	source.AccessKey, source.SecretKey, source.ConfigFile = pair.AccessKey, pair.SecretKey, getAbsolutePath(configPath)
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/laterequest"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/sts"
 )
 
 const (
@@ -70,6 +71,10 @@ func getErrorName(err error) string {
 
 func (r *request) writeError(err error) {
 	s3Error := convertError(err)
+	if r.operation == sts.Operation {
+		_ = r.writeSTSDocument(s3Error.Code.Status, "ErrorResponse", sts.ErrorResponse{Code: s3Error.Code.Name, Message: s3Error.Message, RequestID: r.id})
+		return
+	}
 	_ = r.writeXML(s3Error.Code.Status, "Error", struct {
 		Code       string
 		Message    string

@@ -27,6 +27,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/metrics"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/gateway/sts"
 	"github.com/tinmoor/coset/internal/gateway/virtualhost"
 	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/wait"
@@ -44,8 +45,10 @@ const (
 type Options struct {
 	// Credentials is a key pair without limits.
 	Credentials signature.Credentials
-	// KeysFile lists key pairs with their limits. It is reloaded when it changes.
+	// KeysFile lists key pairs and roles with their limits. It is reloaded when it changes.
 	KeysFile string
+	// SessionSecret authenticates the temporary keys of people. The roles of KeysFile need it.
+	SessionSecret []byte
 	// AccessLog, if not nil, receives one record per request.
 	AccessLog *slog.Logger
 	// AccessLogFile is the file behind AccessLog, which then also records the running requests. If it is nil, Logger does.
@@ -76,6 +79,7 @@ type Gateway struct {
 	hosts       *virtualhost.Resolver
 	readChecker *readpin.Checker
 	keys        *auth.Keyring
+	signIn      *sts.Service
 	accessLog   accesslog.Log
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
@@ -102,7 +106,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 	if err := options.Validate(); err != nil {
 		return nil, err
 	}
-	keys, err := auth.NewKeyring(options.Credentials, options.KeysFile, options.Logger)
+	keys, err := auth.NewKeyring(options.Credentials, options.KeysFile, options.SessionSecret, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -113,6 +117,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		backgroundHashes: backgroundHashes,
 
 		keys:        keys,
+		signIn:      sts.NewService(keys),
 		accessLog:   accesslog.Log{Records: options.AccessLog, File: options.AccessLogFile, Starts: options.Logger},
 		connections: httpserver.NewConnectionTable(connectionLimit, cmp.Or(options.DescriptorLimit/2, connectionLimit)),
 		digestSeed:  maphash.MakeSeed(),
@@ -129,7 +134,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 
 // Validate returns an error that wraps coset.ErrConfig if New would reject the options.
 func (o Options) Validate() error {
-	if _, err := auth.NewKeyring(o.Credentials, o.KeysFile, o.Logger); err != nil {
+	if _, err := auth.NewKeyring(o.Credentials, o.KeysFile, o.SessionSecret, o.Logger); err != nil {
 		return err
 	}
 	if o.MemoryLimit != 0 && o.MemoryLimit < MinMemoryLimit {
@@ -143,7 +148,7 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	r := newRequest(writer, httpRequest)
 	ctx, cancel := wait.WithCancellationPoll(httpRequest.Context(), r.isAbandoned)
 	defer cancel()
-	r.Request = httpRequest.WithContext(ctx)
+	r.Request, r.cancel = httpRequest.WithContext(ctx), cancel
 	var err error
 	defer func() {
 		r.reservation.Release()
@@ -174,6 +179,9 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := r.parseTarget(); err != nil {
 		return err
 	}
+	if sts.IsRequest(r.Request, r.query) {
+		return g.assumeRole(r)
+	}
 	if err := g.applyCORS(r); err != nil || r.Method == http.MethodOptions {
 		return err
 	}
@@ -194,6 +202,11 @@ func (g *Gateway) dispatchRequest(r *request) error {
 	if err := cmp.Or(r.authorize(selected), r.validate(), g.parseSession(r)); err != nil {
 		return err
 	}
+	stopChecks, err := g.startAccess(r)
+	if err != nil {
+		return err
+	}
+	defer stopChecks()
 	g.accessLog.RecordStart(r.Context(), r.getAccessRecord())
 	if err := g.limitChanges(r); err != nil {
 		return err

@@ -68,6 +68,7 @@ func TestGateway(t *testing.T) {
 		"running-request-log": checkLogHasRunningRequest,
 		"key-pairs":           checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
+		"people": func(f *fixture) { checkPeople(f, cluster) }, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,
 		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster) },
 	} {

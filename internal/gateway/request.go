@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"net/http"
@@ -32,6 +33,8 @@ const maxLoggedAccessKeyLength = 128
 type request struct {
 	*http.Request
 	writer http.ResponseWriter
+	// cancel ends the request's context.
+	cancel func()
 	id     string
 	status int // of the response; 0 until its header is written
 	// isKeptAlive is set once runWithKeepAlive has sent the response's header and XML declaration.
@@ -51,6 +54,8 @@ type request struct {
 	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
 	pair      *auth.KeyPair
+	// person is set once temporary keys or an OIDC token are verified.
+	person string
 	// session is zero without a token.
 	session auth.Session
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
@@ -101,8 +106,9 @@ func (r *request) parseTarget() (err error) {
 
 // authenticate verifies the signature, then moves x-amz-* parameters, which presigners use instead of headers, to the header.
 func (r *request) authenticate(keys *auth.Keyring) (err error) {
+	var pairErr error
 	r.verified, err = signature.VerifyRequest(r.Request, r.query, func(accessKey string) string {
-		if r.pair = keys.FindPair(accessKey); r.pair == nil {
+		if r.pair, pairErr = keys.FindPair(accessKey, cmp.Or(r.query.Get(auth.TokenHeader), r.Header.Get(auth.TokenHeader))); r.pair == nil {
 			// A client may have swapped its two keys.
 			if !keys.IsSecretKey(accessKey) {
 				r.accessKey = accessKey[:min(len(accessKey), maxLoggedAccessKeyLength)]
@@ -114,6 +120,9 @@ func (r *request) authenticate(keys *auth.Keyring) (err error) {
 	}, time.Now())
 	if err != nil {
 		return err
+	}
+	if r.person = r.pair.Person; pairErr != nil {
+		return pairErr
 	}
 	for name, values := range r.query {
 		if headerName := http.CanonicalHeaderKey(name); strings.HasPrefix(headerName, "X-Amz-") {
@@ -201,7 +210,7 @@ func (r *request) parsePartNumber() (int, error) {
 
 func (r *request) getAccessRecord() accesslog.Record {
 	return accesslog.Record{
-		RequestID: r.id, AccessKey: r.accessKey, Address: r.RemoteAddr, Operation: r.operation, Bucket: r.bucket, Key: r.key,
+		RequestID: r.id, AccessKey: r.accessKey, Person: r.person, Address: r.RemoteAddr, Operation: r.operation, Bucket: r.bucket, Key: r.key,
 		Prefix: r.query.Get("prefix"), CopySource: r.Header.Get("X-Amz-Copy-Source"), DeletedKeys: r.deletedKeys,
 		Status: r.status, RequestBytes: r.ContentLength, ResponseBytes: r.sentBytes,
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"encoding/xml"
 	"net/http"
 	"strings"
 
@@ -9,6 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/clientsettings"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/sts"
+	"github.com/tinmoor/coset/internal/httpserver"
 )
 
 func (g *Gateway) getSessionToken(r *request) error {
@@ -17,7 +20,41 @@ func (g *Gateway) getSessionToken(r *request) error {
 		return err
 	}
 	r.setHeader("Cache-Control", "no-store")
-	return r.writeResult("SessionTokenResult", clientsettings.TokenResult{SessionToken: token})
+	return r.writeResult("SessionTokenResult", clientsettings.TokenResult{SessionToken: auth.CopyIdentity(token, r.Header.Get(auth.TokenHeader))})
+}
+
+// assumeRole serves a request for STS, which is not signed.
+func (g *Gateway) assumeRole(r *request) (err error) {
+	r.operation = sts.Operation
+	var response *sts.Response
+	if response, r.person, err = g.signIn.AssumeRole(r.Context(), r.Request); err != nil {
+		return err
+	}
+	r.accessKey, response.RequestID = response.Result.Credentials.AccessKeyID, r.id
+	r.setHeader("Cache-Control", "no-store")
+	return r.writeSTSDocument(http.StatusOK, sts.Operation+"Response", response)
+}
+
+func (r *request) writeSTSDocument(status int, rootName string, document any) error {
+	return r.writeXML(status, rootName, document, xml.Attr{Name: xml.Name{Local: "xmlns"}, Value: sts.Namespace})
+}
+
+// startAccess attributes an authorized request to its person. Until stop is called, it resets the request's connection if its
+// key pair expires, is revoked or loses a right.
+func (g *Gateway) startAccess(r *request) (stop func(), err error) {
+	ctx := r.Context()
+	if r.person != "" {
+		if ctx, err = g.client.WithPerson(ctx, r.person); err != nil {
+			return nil, err
+		}
+		r.Request = r.WithContext(ctx)
+	}
+	connection, requestID := r.getConnection(), r.id
+	return g.keys.WatchPair(r.pair, r.Header.Get(auth.TokenHeader), func(cause error) {
+		g.options.Logger.Warn("a running request has lost its access", "request_id", requestID, "error", cause)
+		r.cancel()
+		httpserver.CloseWithReset(connection)
+	}), nil
 }
 
 // parseSession sets the session of an authenticated request. A token of another cluster counts as none.

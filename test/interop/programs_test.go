@@ -79,6 +79,10 @@ func linkTools(t *testing.T, directory string) (missing []string) {
 	node, _ := exec.LookPath("node")
 	for name, tool := range map[string]struct{ description, command, check string }{
 		"arrow-python": {"pyarrow", "exec '" + tools + "/arrow/bin/python'", "import pyarrow; print(pyarrow.__version__)"},
+		"oidc-node": {
+			"oidc-provider", "NODE_PATH='" + tools + "/oidc/node_modules' exec '" + node + "'",
+			`console.log(require("oidc-provider/package.json").version)`,
+		},
 		"aws-node": {
 			"the AWS SDK for JavaScript", "NODE_PATH='" + tools + "/javascript/node_modules' exec '" + node + "'",
 			`console.log(require("@aws-sdk/client-s3/package.json").version)`,

@@ -13,9 +13,11 @@ const accessMessage = "access"
 type Record struct {
 	RequestID, AccessKey, Address, Operation string
 	Bucket, Key, Prefix, CopySource          string
-	DeletedKeys                              []string
-	Status                                   int
-	RequestBytes, ResponseBytes              int64
+	// Person is set for temporary keys.
+	Person                      string
+	DeletedKeys                 []string
+	Status                      int
+	RequestBytes, ResponseBytes int64
 }
 
 // Log is an access log. The zero value discards every record.
@@ -58,7 +60,7 @@ func (r Record) listAttributes(duration time.Duration) []slog.Attr {
 		slog.Int64("request_bytes", r.RequestBytes), slog.Int64("response_bytes", r.ResponseBytes),
 		slog.Float64("seconds", duration.Seconds()), slog.String("request_id", r.RequestID),
 	}
-	for name, value := range map[string]string{"prefix": r.Prefix, "copy_source": r.CopySource} {
+	for name, value := range map[string]string{"person": r.Person, "prefix": r.Prefix, "copy_source": r.CopySource} {
 		if value != "" {
 			attributes = append(attributes, slog.String(name, value))
 		}

@@ -1,4 +1,4 @@
-// Package auth holds the key pairs of a gateway, their limits, and the session tokens of its clients.
+// Package auth holds the key pairs and roles of a gateway, their limits, and the session tokens of its clients.
 package auth
 
 import (
@@ -36,14 +36,23 @@ const (
 
 var allActions = []Action{Read, List, Write, Delete, Admin}
 
-// KeyPair is one entry of the keys file. The client certificate's grants bound it too.
-type KeyPair struct {
-	AccessKey string   `toml:"access_key"`
-	SecretKey string   `toml:"secret_key"`
-	Buckets   []string `toml:"buckets"`
+// Limits are what a key pair or a role allows. The lab's grants bound them too.
+type Limits struct {
+	Buckets []string `toml:"buckets"`
 	// Prefixes limits the keys. Nil means all.
 	Prefixes []string `toml:"prefixes"`
 	Actions  []Action `toml:"actions"`
+	// exactKeys are allowed beside Prefixes, but not as the prefix of a listing.
+	exactKeys []string
+}
+
+// KeyPair is a [[key]] entry of the keys file, or the temporary keys of a person.
+type KeyPair struct {
+	AccessKey string `toml:"access_key"`
+	SecretKey string `toml:"secret_key"`
+	// Person is empty for an entry of the file.
+	Person string `toml:"-"`
+	Limits
 	// ExpiresAt is nil for a pair that never expires.
 	ExpiresAt *expiryTime `toml:"expires_at"`
 }
@@ -68,6 +77,10 @@ func (k *KeyPair) normalize() error {
 	if err := ValidateCredentials(signature.Credentials{AccessKey: k.AccessKey, SecretKey: k.SecretKey}); err != nil {
 		return err
 	}
+	return k.Limits.normalize()
+}
+
+func (k *Limits) normalize() error {
 	if len(k.Buckets) == 0 || len(k.Actions) == 0 {
 		return fmt.Errorf("it needs buckets, such as [%q], and actions from %v", allBuckets, allActions)
 	}
@@ -83,7 +96,7 @@ func (k *KeyPair) normalize() error {
 		}
 	}
 	if k.Prefixes != nil && len(k.Prefixes) == 0 || slices.Contains(k.Prefixes, "") {
-		return errors.New("prefixes is empty or has an empty prefix; remove the setting to allow every key, or the pair to allow none")
+		return errors.New("prefixes is empty or has an empty prefix; remove the setting to allow every key, or the entry to allow none")
 	}
 	if slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasSuffix(prefix, "*") }) {
 		return errors.New("a prefix is plain text; remove the * at its end")
@@ -102,16 +115,26 @@ func ValidateCredentials(credentials signature.Credentials) error {
 	return nil
 }
 
-// IsAllowed reports whether the key pair may apply required to name: a key, the prefix of a listing, or "" for the whole bucket.
-func (k *KeyPair) IsAllowed(required Action, bucket, name string) bool {
+// IsAllowed reports whether the limits permit applying required to name: a key, the prefix of a listing, or "" for the whole bucket.
+func (k *Limits) IsAllowed(required Action, bucket, name string) bool {
 	if !slices.Contains(k.Buckets, bucket) && !slices.Contains(k.Buckets, allBuckets) {
 		return false
 	}
-	isInScope := k.Prefixes == nil || required != Admin && k.hasPrefixOf(name)
+	isInScope := k.Prefixes == nil || required != Admin && (k.hasPrefixOf(name) || required != List && slices.Contains(k.exactKeys, name))
 	return required == Any || isInScope && slices.Contains(k.Actions, required)
 }
 
-func (k *KeyPair) hasPrefixOf(name string) bool {
+// Includes reports whether k allows everything that other allows.
+func (k *Limits) Includes(other *Limits) bool {
+	isMissingBucket := func(bucket string) bool { return !k.IsAllowed(Any, bucket, "") }
+	isMissingAction := func(action Action) bool { return !slices.Contains(k.Actions, action) }
+	isMissingPrefix := func(prefix string) bool { return !k.hasPrefixOf(prefix) }
+	isMissingKey := func(key string) bool { return !k.hasPrefixOf(key) && !slices.Contains(k.exactKeys, key) }
+	return !slices.ContainsFunc(other.Buckets, isMissingBucket) && !slices.ContainsFunc(other.Actions, isMissingAction) &&
+		(k.Prefixes == nil || other.Prefixes != nil && !slices.ContainsFunc(other.Prefixes, isMissingPrefix) && !slices.ContainsFunc(other.exactKeys, isMissingKey))
+}
+
+func (k *Limits) hasPrefixOf(name string) bool {
 	return slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
@@ -131,13 +154,17 @@ func (k *KeyPair) RequireAction(required Action, bucket, name string) error {
 // IsParentOfPrefix reports whether key, with or without a final slash, is outside the pair's prefixes and a directory above one.
 func (k *KeyPair) IsParentOfPrefix(key string) bool {
 	directory := strings.TrimSuffix(key, "/") + "/"
-	return !k.hasPrefixOf(key) && slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, directory) })
+	return !k.hasPrefixOf(key) && !slices.Contains(k.exactKeys, key) &&
+		slices.ContainsFunc(k.Prefixes, func(prefix string) bool { return strings.HasPrefix(prefix, directory) })
 }
 
-// RequireUnexpired returns AccessDenied once now has reached ExpiresAt.
+// RequireUnexpired returns AccessDenied, or ExpiredToken for a person, once now has reached ExpiresAt.
 func (k *KeyPair) RequireUnexpired(now time.Time) error {
-	if k.ExpiresAt != nil && !now.Before(k.ExpiresAt.Time) {
-		return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", k.AccessKey, k.ExpiresAt.Format(time.RFC3339))
+	switch {
+	case k.ExpiresAt == nil || now.Before(k.ExpiresAt.Time):
+		return nil
+	case k.Person != "":
+		return s3error.ExpiredToken.Errorf("The session ended at %s. Sign in again.", k.ExpiresAt.UTC().Format(time.RFC3339))
 	}
-	return nil
+	return s3error.AccessDenied.Errorf("The access key %s expired at %s. Ask the gateway's operator.", k.AccessKey, k.ExpiresAt.Format(time.RFC3339))
 }

@@ -20,13 +20,25 @@ import (
 )
 
 var (
-	entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[key]]`)
+	entryHeaderPattern = regexp.MustCompile(`(?m)^[ \t]*\[\[(key|role|revoked)]]`)
 	// accessKeyPattern finds the access keys in an entry that is not valid TOML, and skips comments.
 	accessKeyPattern = regexp.MustCompile(`(?im)^[ \t]*#.*|access[_-]?key(?:[_-]?id)?["']?[ \t]*[=:][ \t]*(?:["']+([^"'\r\n]+)|([^\s,}]+))`)
 )
 
 type keysDocument struct {
-	Pairs []*KeyPair `toml:"key"`
+	Pairs       []*KeyPair    `toml:"key"`
+	Roles       []*Role       `toml:"role"`
+	Revocations []*Revocation `toml:"revoked"`
+}
+
+// keysContents is one version of the keys file. It is not modified.
+type keysContents struct {
+	// pairs maps the access key of an invalid or repeated entry to nil.
+	pairs map[string]*KeyPair
+	// roles is empty if the file has any error, because that may be in a revocation.
+	roles map[string]*Role
+	// revocations is indexed by person.
+	revocations map[string][]*Revocation
 }
 
 // Keyring holds the gateway's key pairs. Unlike a textfile.Reloader it never falls back to earlier contents: a pair
@@ -36,26 +48,32 @@ type Keyring struct {
 	path   string
 	owner  *KeyPair
 	logger *slog.Logger
+	// sessionKeys is nil without a secret. The file may then have no role.
+	sessionKeys *sessionKeys
 
-	mutex  sync.Mutex
-	readAt time.Time
-	text   []byte
-	// pairs maps the access key of an invalid or repeated entry to nil.
-	pairs map[string]*KeyPair
+	mutex    sync.Mutex
+	readAt   time.Time
+	text     []byte
+	contents keysContents
 	// fileError is the first error of the last read.
 	fileError error
 }
 
 // NewKeyring returns owner, which has no limits, and the pairs in the file at path. Either may be empty.
-// It refuses a file with any error. Its errors wrap coset.ErrConfig.
-func NewKeyring(owner signature.Credentials, path string, logger *slog.Logger) (*Keyring, error) {
+// Keyrings with the same sessionSecret accept each other's temporary keys. It refuses a file with any error. Its errors wrap coset.ErrConfig.
+func NewKeyring(owner signature.Credentials, path string, sessionSecret []byte, logger *slog.Logger) (_ *Keyring, err error) {
 	ring := &Keyring{path: path, logger: logger}
+	if len(sessionSecret) > 0 {
+		if ring.sessionKeys, err = newSessionKeys(sessionSecret); err != nil {
+			return nil, err
+		}
+	}
 	if owner != (signature.Credentials{}) || path == "" {
 		if err := ValidateCredentials(owner); err != nil {
 			return nil, fmt.Errorf("%w: %w; set both or neither of COSET_S3_ACCESS_KEY and COSET_S3_SECRET_KEY, or of access_key and secret_key "+
 				"in the [gateway] table of the configuration", coset.ErrConfig, err)
 		}
-		ring.owner = &KeyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Buckets: []string{allBuckets}, Actions: allActions}
+		ring.owner = &KeyPair{AccessKey: owner.AccessKey, SecretKey: owner.SecretKey, Limits: Limits{Buckets: []string{allBuckets}, Actions: allActions}}
 	}
 	if path == "" {
 		return ring, nil
@@ -66,30 +84,42 @@ func NewKeyring(owner signature.Credentials, path string, logger *slog.Logger) (
 	return ring, nil
 }
 
-// FindPair returns nil for an unknown access key. Its answer is at most textfile.ReloadInterval older than the file.
-func (r *Keyring) FindPair(accessKey string) *KeyPair {
+// FindPair returns nil for an unknown access key. token is the request's session token, which temporary keys need. An error
+// says why those allow nothing any more; it may come with a pair, so that only the holder of the secret key learns it.
+func (r *Keyring) FindPair(accessKey, token string) (*KeyPair, error) {
 	if r.owner != nil && r.owner.AccessKey == accessKey {
-		return r.owner
+		return r.owner, nil
 	}
+	if pair := r.getContents().pairs[accessKey]; pair != nil {
+		return pair, nil
+	}
+	return r.findPersonPair(accessKey, token)
+}
+
+// FindRole returns nil for an unknown name.
+func (r *Keyring) FindRole(name string) *Role { return r.getContents().roles[name] }
+
+// getContents returns a version that is at most textfile.ReloadInterval older than the file.
+func (r *Keyring) getContents() keysContents {
 	if r.path == "" {
-		return nil
+		return keysContents{}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if time.Since(r.readAt) >= textfile.ReloadInterval {
 		previousError := fmt.Sprint(r.fileError)
 		if r.loadFile(); r.fileError != nil && r.fileError.Error() != previousError {
-			r.logger.Error("the keys file has an error; only its valid entries are accepted", "path", r.path, "error", r.fileError)
+			r.logger.Error("the keys file has an error; only its valid key pairs are accepted, and no role", "path", r.path, "error", r.fileError)
 		}
 	}
-	return r.pairs[accessKey]
+	return r.contents
 }
 
 // IsSecretKey reports whether text is the secret key of a valid pair.
 func (r *Keyring) IsSecretKey(text string) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return slices.ContainsFunc(append(slices.Collect(maps.Values(r.pairs)), r.owner), func(pair *KeyPair) bool {
+	return slices.ContainsFunc(append(slices.Collect(maps.Values(r.contents.pairs)), r.owner), func(pair *KeyPair) bool {
 		return pair != nil && subtle.ConstantTimeCompare([]byte(pair.SecretKey), []byte(text)) == 1
 	})
 }
@@ -98,11 +128,40 @@ func (r *Keyring) loadFile() {
 	r.readAt = time.Now()
 	text, err := textfile.Read(r.path, textfile.MaxSize)
 	if err != nil {
-		r.text, r.pairs, r.fileError = nil, nil, err
-	} else if r.pairs == nil || !bytes.Equal(text, r.text) {
-		r.text = text
-		r.pairs, r.fileError = r.parsePairs(text)
+		r.text, r.contents, r.fileError = nil, keysContents{}, err
+	} else if r.contents.pairs == nil || !bytes.Equal(text, r.text) {
+		r.text, r.contents = text, keysContents{}
+		if r.contents.pairs, r.fileError = r.parsePairs(text); r.fileError == nil {
+			r.contents.roles, r.contents.revocations, r.fileError = r.parseRoles(text)
+		}
 	}
+}
+
+// parseRoles returns the roles and revocations of text, or neither.
+func (r *Keyring) parseRoles(text []byte) (map[string]*Role, map[string][]*Revocation, error) {
+	var document keysDocument
+	if err := config.DecodeTOML(text, &document); err != nil {
+		return nil, nil, err
+	}
+	roles, revocations := map[string]*Role{}, map[string][]*Revocation{}
+	for _, role := range document.Roles {
+		err := role.normalize()
+		if roles[role.Name] != nil {
+			err = cmp.Or(err, errors.New("it is listed twice"))
+		} else if r.sessionKeys == nil {
+			err = cmp.Or(err, errors.New("the gateway has no session secret"))
+		}
+		if roles[role.Name] = role; err != nil {
+			return nil, nil, fmt.Errorf("role %q: %w", role.Name, err)
+		}
+	}
+	for _, revocation := range document.Revocations {
+		if err := revocation.validate(); err != nil {
+			return nil, nil, fmt.Errorf("[[revoked]]: %w", err)
+		}
+		revocations[revocation.Person] = append(revocations[revocation.Person], revocation)
+	}
+	return roles, revocations, nil
 }
 
 // parsePairs returns the valid pairs of text, and the first error. Each entry is decoded alone, so that an error voids only its own.

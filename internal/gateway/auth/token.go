@@ -18,10 +18,10 @@ const TokenHeader = "X-Amz-Security-Token" //nolint:gosec // This is the name of
 
 // tokenPrefix starts a session token, whose form is
 //
-//	coset1.CLAIMS[.SECTION]...
+//	coset1.CLAIMS[.IDENTITY[.SECTION]...]
 //
-// CLAIMS is a Session as a CBOR map, in base64url. Anyone can alter it, so it confers no right. A reader ignores unknown map keys
-// and further sections, so that a later release can add an identity together with its proof.
+// CLAIMS is a Session as a CBOR map, in base64url. Anyone can alter it, so it confers no right. It is empty in a token from STS,
+// which SDKs replace during a download. IDENTITY is a sealed Identity. A reader ignores unknown map keys and further sections.
 const tokenPrefix = "coset1."
 
 // Session describes one client process. It sends the same token with every request.
@@ -52,10 +52,10 @@ func (s Session) FormatToken() string {
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString(codec.Marshal(s))
 }
 
-// ParseToken is the inverse of FormatToken. It returns the zero Session for an empty token and for that of another issuer.
+// ParseToken is the inverse of FormatToken. It returns the zero Session for an empty token, one from STS, and that of another issuer.
 func ParseToken(token string) (Session, error) {
 	sections, isOwn := strings.CutPrefix(token, tokenPrefix)
-	if !isOwn {
+	if !isOwn || strings.HasPrefix(sections, ".") {
 		return Session{}, nil
 	}
 	claimsText, _, _ := strings.Cut(sections, ".")

@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/signer"
@@ -18,6 +20,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/gateway/auth"
+	"github.com/tinmoor/coset/internal/gateway/sts"
 	"github.com/tinmoor/coset/internal/textfile"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -45,6 +48,12 @@ type Source struct {
 	CertificateFile string `json:"certificate_file,omitempty"`
 	// ConfigFile, if not empty, is a client configuration. Its cluster gives the token while Endpoint does not.
 	ConfigFile string `json:"config_file,omitempty"`
+	// Role and TokenFile replace the key pair for a person. Each process exchanges the OIDC token in TokenFile for temporary keys.
+	Role      string `json:"role,omitempty"`
+	TokenFile string `json:"token_file,omitempty"`
+
+	// identityToken is the session token of temporary keys.
+	identityToken string
 }
 
 // ProcessCredentials is the output of a credential_process of the AWS SDKs.
@@ -72,6 +81,41 @@ func LoadSource(path string) (Source, error) {
 	return source, nil
 }
 
+// SignIn returns s with the temporary keys of its Role, or unchanged without one.
+func (s Source) SignIn(ctx context.Context) (Source, error) {
+	if s.Role == "" {
+		return s, nil
+	}
+	token, err := textfile.Read(s.TokenFile, maxResponseSize)
+	if err != nil {
+		return s, errcode.New(errcode.Config, "the OIDC token: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, tokenTimeout)
+	defer cancel()
+	form := url.Values{"Action": {sts.Operation}, "RoleArn": {s.Role}, "WebIdentityToken": {string(token)}}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, s.Endpoint+"/", strings.NewReader(form.Encode()))
+	if err != nil {
+		return s, errcode.New(errcode.Config, "the gateway's endpoint: %w", err)
+	}
+	request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	response, err := s.sendRequest(request)
+	if err != nil {
+		return s, err
+	}
+	defer response.Body.Close()
+	decoder := xml.NewDecoder(io.LimitReader(response.Body, maxResponseSize))
+	if response.StatusCode != http.StatusOK {
+		var refusal sts.ErrorResponse
+		_ = decoder.Decode(&refusal) // The status remains.
+		return s, errcode.New(errcode.Permission, "the gateway at %s refused the sign-in: %s: %s", s.Endpoint, response.Status, refusal.Message)
+	}
+	var result sts.Response
+	err = decoder.Decode(&result)
+	keys := result.Result.Credentials
+	s.AccessKey, s.SecretKey, s.identityToken = keys.AccessKeyID, keys.SecretAccessKey, keys.SessionToken
+	return s, err
+}
+
 // FetchCredentials returns the key pair of s with a new session token from the gateway, or else from the cluster.
 // With an error, the result is still usable, and as safe as static keys: its token pins nothing.
 func (s Source) FetchCredentials(ctx context.Context) (ProcessCredentials, error) {
@@ -79,7 +123,7 @@ func (s Source) FetchCredentials(ctx context.Context) (ProcessCredentials, error
 	defer cancel()
 	token, err := s.fetchToken(ctx)
 	if err != nil {
-		token = auth.NewSession("", 0).FormatToken()
+		token = auth.CopyIdentity(auth.NewSession("", 0).FormatToken(), s.identityToken)
 	}
 	return ProcessCredentials{
 		Version: 1, AccessKeyID: s.AccessKey, SecretAccessKey: s.SecretKey, SessionToken: token,
@@ -124,15 +168,9 @@ func (s Source) fetchGatewayToken(ctx context.Context) (string, error) {
 		return "", errcode.New(errcode.Config, "the gateway's endpoint: %w", err)
 	}
 	request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
-	if request.URL.Scheme == "https" {
-		transport.TLSClientConfig = &tls.Config{RootCAs: s.loadCertificates(), MinVersion: tls.VersionTLS12}
-	}
-	response, err := transport.RoundTrip(signer.SignV4(*request, s.AccessKey, s.SecretKey, "", "us-east-1"))
-	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
-		return "", fmt.Errorf("the gateway at %s: %w; set AWS_CA_BUNDLE", s.Endpoint, err)
-	} else if err != nil {
-		return "", errcode.New(errcode.Unavailable, "the gateway at %s does not answer: %w", s.Endpoint, err)
+	response, err := s.sendRequest(signer.SignV4(*request, s.AccessKey, s.SecretKey, s.identityToken, "us-east-1"))
+	if err != nil {
+		return "", err
 	}
 	defer response.Body.Close()
 	var result struct {
@@ -149,6 +187,20 @@ func (s Source) fetchGatewayToken(ctx context.Context) (string, error) {
 	default:
 		return "", err
 	}
+}
+
+func (s Source) sendRequest(request *http.Request) (*http.Response, error) {
+	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true}
+	if request.URL.Scheme == "https" {
+		transport.TLSClientConfig = &tls.Config{RootCAs: s.loadCertificates(), MinVersion: tls.VersionTLS12}
+	}
+	response, err := transport.RoundTrip(request)
+	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
+		return nil, fmt.Errorf("the gateway at %s: %w; set AWS_CA_BUNDLE", s.Endpoint, err)
+	} else if err != nil {
+		return nil, errcode.New(errcode.Unavailable, "the gateway at %s does not answer: %w", s.Endpoint, err)
+	}
+	return response, nil
 }
 
 // loadCertificates skips unreadable files: the handshake's error then names the missing authority.

@@ -22,6 +22,7 @@ var (
 	ContentSHA256Mismatch             = Code{"XAmzContentSHA256Mismatch", http.StatusBadRequest}
 	EntityTooLarge                    = Code{"EntityTooLarge", http.StatusBadRequest}
 	EntityTooSmall                    = Code{"EntityTooSmall", http.StatusBadRequest}
+	ExpiredToken                      = Code{"ExpiredToken", http.StatusBadRequest}
 	IncompleteBody                    = Code{"IncompleteBody", http.StatusBadRequest}
 	InvalidArgument                   = Code{"InvalidArgument", http.StatusBadRequest}
 	InvalidBucketName                 = Code{"InvalidBucketName", http.StatusBadRequest}
@@ -61,6 +62,15 @@ var (
 	ServiceUnavailable                = Code{"ServiceUnavailable", http.StatusServiceUnavailable}
 	SlowDown                          = Code{"SlowDown", http.StatusServiceUnavailable}
 	InsufficientStorage               = Code{"InsufficientStorage", http.StatusInsufficientStorage}
+)
+
+// The codes of STS.
+var (
+	ExpiredTokenException = Code{"ExpiredTokenException", http.StatusBadRequest}
+	IDPCommunicationError = Code{"IDPCommunicationError", http.StatusBadRequest}
+	InvalidAction         = Code{"InvalidAction", http.StatusBadRequest}
+	InvalidIdentityToken  = Code{"InvalidIdentityToken", http.StatusBadRequest}
+	ValidationError       = Code{"ValidationError", http.StatusBadRequest}
 )
 
 // Error is an error with an S3 code. Its message is sent to the client and may be logged,

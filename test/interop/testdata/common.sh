@@ -43,3 +43,29 @@ create_tree() {
 	# S3 lists whole seconds, so a file with a fraction would be newer than an upload in the same second.
 	find "$1" -type f -exec touch -d "@$(date +%s)" {} +
 }
+
+# wait_for_file FILE: waits up to a minute until FILE exists.
+wait_for_file() { timeout 60 sh -c 'until [ -s "$0" ]; do sleep 0.1; done' "$1"; }
+
+# stop_jobs ends the script's background processes.
+stop_jobs() { jobs -p | xargs -r kill; }
+
+# start_provider FILE: starts an OpenID provider for the rest of the script, and stores its URL in FILE.
+start_provider() {
+	trap stop_jobs EXIT
+	oidc-node "$TESTDATA/provider.js" "$1" >"$1.log" 2>&1 &
+	wait_for_file "$1"
+}
+
+# start_gateway FILE ARGUMENT...: starts another gateway for the rest of the script, and stores its URL in FILE.
+start_gateway() {
+	local file=$1
+	shift
+	trap stop_jobs EXIT
+	COSET_S3_ACCESS_KEY='' COSET_S3_SECRET_KEY='' coset gateway --listen 127.0.0.1:0 "$@" >"$file.out" 2>"$file.log" &
+	wait_for_file "$file.out"
+	sed -n 's/^export S3_ENDPOINT_URL=//p' "$file.out" >"$file"
+}
+
+# sign_in ISSUER CLIENT_ID PERSON: prints an ID token.
+sign_in() { python3 "$TESTDATA/sign_in.py" "$@"; }
