@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/manifest"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -57,31 +59,37 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 		return nil, err
 	}
 	for _, record := range records[:len(records)-1] {
-		if record.DataLength < options.MinPartSize {
-			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.PartNumber, record.DataLength, options.MinPartSize)
+		if record.GetSize() < options.MinPartSize {
+			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.GetNumber(), record.GetSize(), options.MinPartSize)
 		}
 	}
 	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog()}
 	request.RecordsWriteDuration = options.RecordWriteDuration
-	request.Parts = convertSlice(records, func(record catalog.SegmentRecord) catalog.PartReference {
-		return catalog.PartReference{Number: record.PartNumber, Tag: catalog.GetTag(record.Descriptor.ComputeID())}
-	})
+	request.Parts = convertSlice(records, func(record catalog.Part) catalog.PartReference { return record.ComputeReference() })
+	// A list without appended parts may be from before the end of the upgrade, when no manifest may be written.
+	trailer, payload := transfer.Trailer{Metadata: metadata}, []byte(nil)
+	if slices.ContainsFunc(records, func(record catalog.Part) bool { return record.Appended != nil }) {
+		encoded := manifest.Encode(records)
+		trailer.Manifest, payload, request.Manifest = encoded.Root, encoded.Payload, encoded.Summary
+	} else {
+		trailer = transfer.NewHeadTrailer(metadata, convertSlice(records, func(record catalog.Part) catalog.SegmentRecord { return record.Segment }))
+	}
 	c.sentCompletions.Add(catalog.HashPartReferences(request.Parts), hashPartIDs(parts))
 	var summary *catalog.VersionSummary
 	err = c.writeSegment(ctx, writeRequest{
-		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(nil), MinDimension: options.rewriteDimension,
+		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(payload), MinDimension: options.rewriteDimension,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			request.Head = written
 			summary, err = c.cluster.Catalog.CompleteUpload(ctx, request)
 			return err
 		},
-	}, transfer.NewHeadTrailer(metadata, records), nil)
+	}, trailer, nil)
 	return summary, err
 }
 
 // resolveParts returns the catalog's record of each of parts, verified against its PartID.
-func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartInfo) ([]catalog.SegmentRecord, error) {
-	records := make([]catalog.SegmentRecord, 0, len(parts))
+func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartInfo) ([]catalog.Part, error) {
+	records := make([]catalog.Part, 0, len(parts))
 	var listed []PartInfo
 	for _, part := range parts {
 		for len(listed) > 0 && listed[0].Number < part.Number {

@@ -27,7 +27,9 @@ func (c *Client) canRead(bucket string) bool { return c.cluster.Credentials.GetS
 
 type partSource struct {
 	upload Upload
-	record catalog.SegmentRecord
+	record catalog.Part
+	// open is set for a part of a version.
+	open func() (*download.Version, error)
 	// isMetadataOnly is that of the PinnedVersion whose part this is.
 	isMetadataOnly bool
 }
@@ -40,12 +42,12 @@ func (u Upload) newBinding(role segment.Role, partNumber int) segment.Binding {
 	return segment.Binding{Key: u.Key, Upload: u.ID, PartNumber: partNumber, Role: role}
 }
 
-// newPartInfo derives the PartID from the part's segment ID, number and lengths. The PartID that PutPart
+// newPartInfo derives the PartID from the part's segments, number and lengths. The PartID that PutPart
 // returns therefore keeps the catalog from misstating any of them to CompleteUpload.
 func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 	return PartInfo{
-		Number: part.Segment.PartNumber, ID: catalog.ComputePartID(part.Segment), Size: part.Segment.DataLength,
-		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload: upload, record: part.Segment},
+		Number: part.GetNumber(), ID: part.ComputeID(), Size: part.GetSize(),
+		ModifiedAt: part.ModifiedAt.ToTime(), source: &partSource{upload: upload, record: part},
 	}
 }
 
@@ -170,7 +172,7 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 
 // ReadPartMetadata returns the metadata of a part that PutPart, ListParts or Object.ListParts returned.
 func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata, error) {
-	version, err := c.openPart(part)
+	version, err := c.openPart(ctx, part)
 	if err != nil {
 		return nil, err
 	}
@@ -180,26 +182,30 @@ func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata,
 
 // HashPart writes the contents of a part that PutPart or ListParts returned to state. It needs the read grant.
 func (c *Client) HashPart(ctx context.Context, part PartInfo, state hash.Hash) error {
-	version, err := c.openPart(part)
+	if source := part.source; source != nil && source.isMetadataOnly {
+		return errcode.New(errcode.Invalid, "part %d is of a version that was opened with MetadataOnly", part.Number)
+	} else if source != nil && !c.canRead(source.upload.Bucket) {
+		return errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, source.upload.Bucket)
+	}
+	version, err := c.openPart(ctx, part)
 	if err != nil {
 		return err
 	}
-	if part.source.isMetadataOnly {
-		return errcode.New(errcode.Invalid, "part %d is of a version that was opened with MetadataOnly", part.Number)
-	}
-	if bucket := part.source.upload.Bucket; !c.canRead(bucket) {
-		return errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, bucket)
-	}
-	reader := version.NewReader(ctx, 0, part.source.record.DataLength, true)
+	reader := version.NewReader(ctx, 0, version.GetSize(), true)
 	defer reader.Close()
 	_, err = reader.WriteTo(state)
 	return err
 }
 
-func (c *Client) openPart(part PartInfo) (*download.Version, error) {
+func (c *Client) openPart(ctx context.Context, part PartInfo) (*download.Version, error) {
 	if part.source == nil {
 		return nil, errcode.New(errcode.Invalid, "part %d was not returned by PutPart or ListParts", part.Number)
 	}
-	upload := part.source.upload
-	return c.downloader.OpenSegment(upload.Bucket, upload.newBinding(segment.RolePart, part.source.record.PartNumber), part.source.record)
+	if part.source.open != nil {
+		return part.source.open()
+	}
+	if bucket := part.source.upload.Bucket; part.source.record.Appended != nil && !c.canRead(bucket) {
+		return nil, errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, bucket)
+	}
+	return c.downloader.OpenPart(ctx, part.source.upload.toCatalog(), part.source.record)
 }

@@ -13,7 +13,10 @@ import (
 const openEndedLookupBytes = 32 << 20
 
 // Object is a PinnedVersion with the list of its parts.
-type Object struct{ *PinnedVersion }
+type Object struct {
+	*PinnedVersion
+	parts []download.Part
+}
 
 // PinOptions selects the version for PinVersion. Its other fields say what the caller will probably read first, and affect only the speed.
 type PinOptions struct {
@@ -40,7 +43,12 @@ func (c *Client) OpenVersion(ctx context.Context, bucket, key string, options Lo
 		version.Close()
 		return nil, errcode.New(errcode.Corrupt, "the catalog returned only some of the %d parts of the version", version.info.PartCount)
 	}
-	return &Object{version}, nil
+	parts, err := version.version.ListParts(ctx)
+	if err != nil {
+		version.Close()
+		return nil, err
+	}
+	return &Object{PinnedVersion: version, parts: parts}, nil
 }
 
 // PinVersion pins a version of key with one linearizable lookup, whose cost does not depend on the number
@@ -116,9 +124,10 @@ func (c *Client) pinVersion(
 // ListParts returns the parts from which the version was assembled, if any.
 func (o *Object) ListParts() []PartInfo {
 	upload := Upload{Bucket: o.info.Bucket, Key: o.info.Key, ID: o.record.Head.Upload}
-	return convertSlice(o.version.ListParts(), func(record catalog.SegmentRecord) PartInfo {
-		part := newPartInfo(upload, catalog.Part{Segment: record, ModifiedAt: o.record.ModifiedAt})
-		part.source.isMetadataOnly = o.isMetadataOnly
+	return convertSlice(o.parts, func(stored download.Part) PartInfo {
+		stored.ModifiedAt = o.record.ModifiedAt
+		part := newPartInfo(upload, stored.Part)
+		part.source.open, part.source.isMetadataOnly = stored.Open, o.isMetadataOnly
 		return part
 	})
 }

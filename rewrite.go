@@ -37,9 +37,10 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 		return ObjectInfo{}, false, err
 	}
 	defer object.Close()
-	dimensions := convertSlice(append(object.version.ListParts(), object.record.Head), func(record catalog.SegmentRecord) int {
-		return record.Descriptor.Dimension
-	})
+	dimensions, err := object.version.ListDimensions(ctx)
+	if err != nil {
+		return ObjectInfo{}, false, err
+	}
 	conditions := Conditions{IfMatch: object.record.ID, rewriteDimension: slices.Max(dimensions)}
 	if options.ReducedOnly {
 		if conditions.rewriteDimension = c.cluster.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
@@ -59,17 +60,18 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 
 // rewriteObject signs what it reads, so it uses nothing that an unverified read has left in the cache.
 func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions Conditions) (info ObjectInfo, err error) {
-	bucket, key, record := object.info.Bucket, object.info.Key, *object.record
-	record.Parts, record.Pages = object.version.ListParts(), nil
-	if object.version, err = c.downloader.OpenVersion(bucket, key, &record); err != nil {
+	bucket, key := object.info.Bucket, object.info.Key
+	if object.version, err = object.version.Reopen(); err != nil {
 		return ObjectInfo{}, err
 	}
-	object.version.RequireVerification()
+	if object.parts, err = object.version.ListParts(ctx); err != nil {
+		return ObjectInfo{}, err
+	}
 	metadata, err := object.ReadMetadata(ctx)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	if len(record.Parts) > 0 {
+	if len(object.parts) > 0 {
 		return c.rewriteParts(ctx, object, metadata, conditions)
 	}
 	err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
@@ -123,11 +125,10 @@ func (c *Client) rewriteParts(ctx context.Context, object *Object, metadata Meta
 		offset := nextOffset
 		nextOffset += part.Size
 		transfers.Go(func() error {
-			source, err := c.openPart(part)
+			source, err := c.openPart(transferContext, part)
 			if err != nil {
 				return err
 			}
-			source.RequireVerification()
 			trailer, err := source.ReadTrailer(transferContext)
 			if err != nil {
 				return err

@@ -112,7 +112,8 @@ func checkVersion(ctx context.Context, cluster *session.Session, request catalog
 // the server as down. isUnreachable collects the servers that fail twice, so that each delays only one segment.
 func verifyShares(ctx context.Context, cluster *session.Session, check *download.SegmentCheck, timeout time.Duration,
 	isUnreachable map[topology.ServerID]bool) mrlrc.ShareSet {
-	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Segments: []segment.ID{check.ID}, Verify: true}
+	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Verify: true}
+	request.AddSegment(check.ID, check.ExtentLength)
 	first := survey.ProbeServers(ctx, cluster.Transport, config, check.Servers, request, timeout)
 	clusterMap := cluster.Catalog.GetCachedMap()
 	var failedServers []topology.ServerID

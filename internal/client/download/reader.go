@@ -41,7 +41,7 @@ type Reader struct {
 	err       error
 }
 
-// readBatch is rows of one segment. It is empty if it only waits for pages of parts.
+// readBatch is rows of one segment. It is empty if it only waits for pages of pieces.
 type readBatch struct {
 	span rowSpan
 	// The bytes from offset to end of the span's plaintext are in the range and not yet consumed.
@@ -63,7 +63,7 @@ func (v *Version) NewReader(ctx context.Context, offset, length int64, isEager b
 // Prefetch is NewReader for a version that no lookup has confirmed yet. It fetches only the start of the range, and
 // returns nil if that needs the catalog. The Reader yields nothing before Confirm.
 func (v *Version) Prefetch(offset, length int64, isEager bool) *Reader {
-	if v.findMissingOffset(offset, offset+1) == offset {
+	if s, _ := v.locateOffset(offset); s == nil {
 		return nil
 	}
 	return v.startReader(context.Background(), &Reader{startOffset: offset, endOffset: offset + length, isEager: isEager, isPrefetch: true})
@@ -139,7 +139,7 @@ func (r *Reader) reserveBatch(s *openSegment, offset int64) *readBatch {
 	if limit == 0 {
 		return nil
 	}
-	length := min(r.endOffset-r.nextOffset, s.record.DataLength-offset)
+	length := min(r.endOffset-r.nextOffset, s.piece.DataLength-offset)
 	firstRow, rowCount := s.layout.GetRows(offset, length)
 	if maxRowCount := max(memory.MinBatchRows, (limit+rowSize-1)/rowSize); limit < length {
 		rowCount = min(rowCount, alignRowCount(firstRow, maxRowCount))
@@ -200,7 +200,11 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 		go func() { _ = v.readWithTrailer(r.ctx, load, nil) }()
 	}
 	spans := []rowSpan{batch.span}
-	batch.err = s.readSpans(r.ctx, spans)
+	if s.isHinted {
+		batch.err = v.readHinted(r.ctx, s, spans, releaseSlot)
+	} else {
+		batch.err = s.readSpans(r.ctx, spans)
+	}
 	batch.span = spans[0]
 	// The batch that loads the trailer may be waiting for a slot.
 	if releaseSlot(); batch.err == nil {

@@ -34,12 +34,20 @@ type rowSpan struct {
 // readSpans fetches, decodes and authenticates spans in one round trip. It retries until the
 // timeout passes without progress. The caller releases each span's plaintext, also after an error.
 func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
+	return s.continueRead(ctx, spans, nil)
+}
+
+// continueRead is readSpans after the attempts that progress has recorded, unless that is nil.
+func (s *openSegment) continueRead(ctx context.Context, spans []rowSpan, progress *readProgress) error {
 	release, err := s.downloader.readAdmission.Acquire(ctx)
 	if err != nil {
 		return err
 	}
 	defer release()
-	retry := readRetry{progress: newReadProgress(s)}
+	retry := readRetry{progress: progress}
+	if progress == nil {
+		retry.progress = newReadProgress(s)
+	}
 	for {
 		servers, err := retry.resolveServers(ctx)
 		if err == nil {
@@ -55,12 +63,31 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 
 // fetchSpans fills spans from shares of rank k, in one fetch. It returns errcode.ErrCorrupt if one of them is wrong.
 func (s *openSegment) fetchSpans(ctx context.Context, servers []topology.ServerID, spans []rowSpan, progress *readProgress) error {
-	decoder := s.decoder.Load()
+	decoder := s.findDecoder()
 	f := newFetch(s, servers, s.listRanges(spans, decoder == nil), false)
 	defer f.release()
-	decoder, shares, err := s.fetchRows(ctx, f, decoder, !spans[0].isReadAhead, progress)
-	if err != nil {
+	if err := s.runFetch(ctx, f, spans, progress); err != nil {
 		return err
+	}
+	return s.decodeFetch(ctx, f, decoder, spans)
+}
+
+func (s *openSegment) runFetch(ctx context.Context, f *fetch, spans []rowSpan, progress *readProgress) error {
+	if err := f.run(ctx, !spans[0].isReadAhead, progress.getDeadline); err != nil {
+		progress.recordShares(f.received, f.responseTime)
+		return err
+	}
+	s.holders.AddFailedShares(f.refused)
+	return nil
+}
+
+// decodeFetch fills spans from the bodies of f, which must start with the key block if decoder is nil.
+func (s *openSegment) decodeFetch(ctx context.Context, f *fetch, decoder *segment.Decoder, spans []rowSpan) (err error) {
+	shares, isNewDecoder := slices.Clone(f.bodies), decoder == nil
+	if isNewDecoder {
+		if decoder, err = s.takeKeyBlocks(shares); err != nil {
+			return err
+		}
 	}
 	if err := s.decodeSpans(spans, shares, func(span *rowSpan) error { return decodeInParallel(decoder, span, shares) }); err != nil {
 		return err
@@ -70,27 +97,16 @@ func (s *openSegment) fetchSpans(ctx context.Context, servers []topology.ServerI
 			return err
 		}
 	}
-	s.decoder.CompareAndSwap(nil, decoder)
+	if isNewDecoder && s.decoder.Load() == nil {
+		s.storeDecoder(decoder)
+	}
 	return nil
 }
 
-// fetchRows runs f, and returns the decoder and the rows of each share. If decoder is nil, f must start with the key block.
-func (s *openSegment) fetchRows(
-	ctx context.Context, f *fetch, decoder *segment.Decoder, isUrgent bool, progress *readProgress,
-) (_ *segment.Decoder, shares [][]byte, err error) {
-	if err := f.run(ctx, isUrgent, progress.getDeadline); err != nil {
-		progress.recordShares(f.received, f.responseTime)
-		return nil, nil, err
-	}
-	s.holders.AddFailedShares(f.refused)
-	shares = slices.Clone(f.bodies)
-	if decoder == nil {
-		if decoder, err = segment.NewDecoder(s.code, s.record.Descriptor, s.binding, s.layout.GetPayloadLength(), shares); err != nil {
-			return nil, nil, err
-		}
-		transfer.SkipShareBytes(shares, segment.KeyBlockSize)
-	}
-	return decoder, shares, nil
+// takeKeyBlocks returns the decoder of the key blocks that start shares, and advances shares past them.
+func (s *openSegment) takeKeyBlocks(shares [][]byte) (*segment.Decoder, error) {
+	defer transfer.SkipShareBytes(shares, segment.KeyBlockSize)
+	return s.newDecoder(shares)
 }
 
 func (s *openSegment) listRanges(spans []rowSpan, includesKeyBlock bool) []shareapi.Range {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/client/download/recovery"
 	"github.com/tinmoor/coset/internal/client/transfer"
@@ -49,7 +50,11 @@ func (s *openSegment) recoverFromServers(
 ) error {
 	f := newFetch(s, servers, s.listRanges(spans, true), true)
 	defer f.release()
-	decoder, shares, err := s.fetchRows(ctx, f, nil, !spans[0].isReadAhead, progress)
+	if err := s.runFetch(ctx, f, spans, progress); err != nil {
+		return err
+	}
+	shares := slices.Clone(f.bodies)
+	decoder, err := s.takeKeyBlocks(shares)
 	if err != nil {
 		return err
 	}
@@ -72,7 +77,7 @@ func (s *openSegment) recoverFromServers(
 			return err
 		}
 	}
-	s.decoder.Store(decoder)
+	s.storeDecoder(decoder)
 	s.reportWrongShares(servers, wrong)
 	spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !disputed.Subtract(wrong).IsEmpty()
 	return nil

@@ -8,39 +8,51 @@ import (
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/manifest"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// These estimate the memory of a part's record, and of a segment with its decoder.
+// These estimate the memory of a piece, of a source, and of a piece that is open, with its decoder.
 const (
-	partRecordBytes  = 200
+	pieceBytes       = 130
+	sourceBytes      = 400
 	openSegmentBytes = 3000
 )
 
 // Version reads one version. It is safe for concurrent use.
 //
 // The catalog's record is not trusted. Tags and signatures bind each segment to its bucket, key, role, upload
-// and part number, and the head's trailer fixes the size and the list of parts. No byte and no end of
+// and part number, and the head's trailer fixes the size and the list of pieces. No byte and no end of
 // file reaches a caller before that trailer is verified.
 type Version struct {
 	downloader *Downloader
-	// head holds the file bytes if partCount is 0.
+	// head has the trailer. It holds the file bytes unless hasPieces is set.
 	head      *openSegment
+	binding   segment.Binding
 	size      int64
 	partCount int
-	// The trailer must seal partsHash if the version was opened with all parts, or partTreeHash if with pages.
+	hasPieces bool
+	// With hasManifest, the pieces come from the head. Otherwise they are the catalog's parts, and the trailer must seal partsHash if
+	// the version was opened with all of them, or partTreeHash if with pages.
+	hasManifest             bool
 	partsHash, partTreeHash []byte
+	// hint and hintedSources are the catalog's claims about the manifest.
+	hint          []byte
+	hintedSources []*source
 	// hasFailed is set after a failed read. The catalog's record may be the cause, so no later lookup reuses it.
 	hasFailed atomic.Bool
+	// manifestSlot admits one load of the manifest's pages at a time.
+	manifestSlot chan struct{}
 
 	mutex       sync.Mutex
 	trailerLoad *trailerLoad // nil unless in progress or successful
-	// runs holds the known parts, in order.
-	runs                          []*partRun
-	knownPartCount, openPartCount int
+	sources     map[segment.ID]*source
+	// pages holds the known pieces, in order.
+	pages                      []*piecePage
+	pieceCount, openPieceCount int
 }
 
 type trailerLoad struct {
@@ -51,11 +63,16 @@ type trailerLoad struct {
 
 // OpenSegment returns a Version that consists of one segment. It does no I/O.
 func (d *Downloader) OpenSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord) (*Version, error) {
-	code, err := d.checkRecord(&record, bucket)
+	piece := manifest.NewSegmentPiece(&record, 0)
+	head, err := d.newSource(&record, piece.Source.ID, bucket)
+	if err == nil {
+		err = head.checkPiece(&piece)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &Version{downloader: d, head: d.newOpenSegment(record, code, binding), size: record.DataLength}, nil
+	head.isUploadMetadata = binding.Role == segment.RoleUploadMetadata
+	return &Version{downloader: d, head: head.openPiece(&piece, binding.ComputeDigest(head.id)), binding: binding, size: record.DataLength}, nil
 }
 
 // OpenUnregisteredSegment is OpenSegment for a segment on servers that the catalog does not know. Its writer may have ended it early.
@@ -75,49 +92,60 @@ func (d *Downloader) OpenVersion(bucket, key string, record *catalog.Version) (*
 	if err != nil {
 		return nil, err
 	}
-	isPaged := len(record.Pages) > 0 && len(record.Parts) == 0
-	if record.PartCount > catalog.MaxPartCount || !isPaged && len(record.Parts) != record.PartCount || isPaged && record.PartCount < 1 {
-		return nil, errcode.New(errcode.Corrupt, "the catalog returned %d parts for a version of %d", len(record.Parts), record.PartCount)
+	if record.PartCount < 0 || record.PartCount > catalog.MaxPartCount {
+		return nil, errcode.New(errcode.Corrupt, "the catalog returned a version of %d parts", record.PartCount)
 	}
-	if v.partCount = record.PartCount; isPaged {
-		v.size = record.Size
-		err = v.addPages(record.Pages)
-	} else if v.partCount > 0 {
-		err = v.setAllParts(record.Parts)
+	if v.partCount = record.PartCount; record.Sources != nil {
+		err = v.setHint(record)
+	} else {
+		err = v.setParts(record)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if record.Size != v.size || v.size < 0 || v.partCount > 0 && record.Head.DataLength != 0 || record.ID != v.GetID() {
+	if record.Size != v.size || v.size < 0 || record.ID != v.GetID() {
 		return nil, errcode.New(errcode.Corrupt, "the catalog's size or ID of the version differs from its segments")
 	}
 	return v, nil
 }
 
-func (v *Version) setAllParts(parts []catalog.SegmentRecord) error {
-	run, err := v.newPartRun(0, 0, parts)
-	if err == nil {
-		v.runs, v.knownPartCount, v.size, v.partsHash = []*partRun{run}, len(parts), run.getEnd(), catalog.HashParts(parts...)
-	}
-	return err
-}
-
 // mergeRecord reports whether record, the answer to a later lookup, names v and asks for no part that v cannot take.
 // It then takes the record's placements and pages.
 func (v *Version) mergeRecord(record *catalog.Version) bool {
-	if record.ID != v.GetID() || record.Size != v.size || record.PartCount != v.partCount ||
+	if record.ID != v.GetID() || record.Size != v.size || record.PartCount != v.partCount || (record.Sources != nil) != v.hasManifest ||
 		len(record.Parts) > 0 && !v.HasAllParts() {
 		return false
 	}
 	v.head.holders.SetPlacement(record.Head.Placement)
-	v.mutex.Lock()
-	v.updatePlacementsLocked(0, record.Parts)
-	v.mutex.Unlock()
-	return v.addPages(record.Pages) == nil
+	if v.hasManifest {
+		v.updatePlacements(record.Sources.Records)
+		return true
+	}
+	v.updatePlacements(record.Parts)
+	return v.addPartPages(record.Pages) == nil
 }
 
-// RequireVerification makes reads of format 1 wait, instead of delivering unverified bytes. Call it before the first read.
-func (v *Version) RequireVerification() { v.head.requiresVerification = true }
+// Reopen returns the same version without anything that reads have cached. Its reads of format 1 wait, instead of delivering unverified
+// bytes. HasAllParts must hold.
+func (v *Version) Reopen() (*Version, error) {
+	record := &catalog.Version{VersionSummary: catalog.VersionSummary{ID: v.GetID(), Size: v.size, PartCount: v.partCount}, Head: v.head.getRecord()}
+	if v.hasManifest {
+		record.Sources = new(catalog.VersionSources)
+	} else if v.hasPieces {
+		for _, part := range v.groupParts(v.listCatalogPieces()) {
+			record.Parts = append(record.Parts, part.Segment)
+		}
+	}
+	reopened, err := v.downloader.OpenVersion(record.Head.Descriptor.Bucket, v.binding.Key, record)
+	if err != nil {
+		return nil, err
+	}
+	reopened.head.requiresVerification = true
+	for _, source := range reopened.sources {
+		source.requiresVerification = true
+	}
+	return reopened, nil
+}
 
 // GetID returns the ID of the version.
 func (v *Version) GetID() catalog.Tag { return catalog.GetTag(v.head.id) }
@@ -128,7 +156,7 @@ func (v *Version) GetSize() int64 { return v.size }
 func (v *Version) estimateMemory() int64 {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	return v.head.record.TrailerLength + int64(v.knownPartCount*partRecordBytes+(1+v.openPartCount)*openSegmentBytes)
+	return v.head.record.TrailerLength + int64(v.pieceCount*pieceBytes+len(v.sources)*sourceBytes+(1+v.openPieceCount)*openSegmentBytes)
 }
 
 // recordFailure takes the result of a read. The end of a caller's context is no failure.
@@ -176,7 +204,7 @@ func (v *Version) ReadTrailer(ctx context.Context) (transfer.Trailer, error) {
 func (v *Version) readWithTrailer(ctx context.Context, load *trailerLoad, data *rowSpan) error {
 	head := v.head
 	var last rowSpan
-	last.firstRow, last.rowCount = head.layout.GetRows(head.record.DataLength, head.record.TrailerLength)
+	last.firstRow, last.rowCount = head.layout.GetRows(head.piece.DataLength, head.piece.TrailerLength)
 	spans := []rowSpan{last}
 	if data != nil && data.firstRow+data.rowCount >= last.firstRow {
 		spans[0] = *data
@@ -187,7 +215,7 @@ func (v *Version) readWithTrailer(ctx context.Context, load *trailerLoad, data *
 	load.err = head.readSpans(ctx, spans)
 	last = spans[len(spans)-1]
 	if load.err == nil {
-		load.trailer, load.err = v.verifyTrailer(last.plaintext.Bytes[len(last.plaintext.Bytes)-int(head.record.TrailerLength):])
+		load.trailer, load.err = v.verifyTrailer(last.plaintext.Bytes[len(last.plaintext.Bytes)-int(head.piece.TrailerLength):])
 	}
 	if data != nil {
 		*data, spans = spans[0], spans[1:]
@@ -212,6 +240,12 @@ func (v *Version) verifyTrailer(encoded []byte) (transfer.Trailer, error) {
 		return transfer.Trailer{}, err
 	case trailer.IsTruncated && !v.head.isUnregistered:
 		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog returned a segment that its writer abandoned")
+	case (trailer.Manifest != nil) != v.hasManifest:
+		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog and the sealed trailer disagree on whether the version has a manifest")
+	case v.hasManifest:
+		if err := v.verifyManifestRoot(trailer.Manifest); err != nil {
+			return transfer.Trailer{}, err
+		}
 	case v.HasAllParts() && !bytes.Equal(trailer.PartsHash, v.partsHash),
 		!v.HasAllParts() && !bytes.Equal(trailer.PartTreeHash, v.partTreeHash):
 		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog's list of parts differs from the one that the writer sealed")

@@ -116,7 +116,7 @@ func (c *VersionCache) Open(bucket, key string, record *catalog.Version, cached 
 func (c *VersionCache) loadAllPages(version *Version) {
 	offset := version.findMissingOffset(0, version.size)
 	for offset < version.size && version.loadPages(c.ctx, offset, version.size) == nil {
-		offset = version.findMissingOffset(offset, version.size)
+		offset = version.findMissingOffset(offset+1, version.size)
 	}
 }
 

@@ -54,6 +54,17 @@ func ListPieces(parts []catalog.Part) (pieces []Piece) {
 	return pieces
 }
 
+// NewAppendedPart is the inverse of ListPieces for the pieces of one part in extents.
+func NewAppendedPart(pieces []Piece) *catalog.AppendedPart {
+	part := &catalog.AppendedPart{Number: pieces[0].PartNumber, Salt: pieces[0].Salt, Pieces: make([]catalog.Piece, len(pieces))}
+	for index, piece := range pieces {
+		part.Pieces[index] = catalog.Piece{
+			Extent: piece.Source.ID, FirstRow: piece.FirstRow, RowCount: piece.RowCount, DataLength: piece.DataLength, TrailerLength: piece.TrailerLength,
+		}
+	}
+	return part
+}
+
 // NewSegmentPiece returns the piece that is all of a segment of format 1 or 2.
 func NewSegmentPiece(record *catalog.SegmentRecord, fileOffset int64) Piece {
 	return Piece{

@@ -13,7 +13,7 @@ const (
 	// maxPageLength bounds a page, and so a manifest that is in the trailer, in bytes.
 	maxPageLength = 32 << 10
 	// These are upper bounds of the encoded sizes, in bytes.
-	maxSourceLength, maxPartLength, maxPieceLength = 69, 35, 22
+	maxSourceLength, maxPartLength, maxPieceLength = 69, 24, 20
 )
 
 // Root is the part of a manifest that is in the head's trailer. It holds the only page, or locates the pages in the head's data.
@@ -93,6 +93,27 @@ func encodePage(pieces []Piece) (encoded []byte, count int) {
 		filled.IsContinued, length = !piece.IsLast, length+maxPieceLength
 	}
 	return codec.Marshal(&filled), count
+}
+
+// PageRange is the position of a page in the file, and in the head's data or in Root.OnlyPage.
+type PageRange struct {
+	Index                        int
+	FileOffset, FileLength       int64
+	EncodedOffset, EncodedLength int64
+}
+
+// ListPageRanges returns the position of each page.
+func (r *Root) ListPageRanges() []PageRange {
+	if r.Pages == nil {
+		return []PageRange{{FileLength: r.Size, EncodedLength: int64(len(r.OnlyPage))}}
+	}
+	ranges := make([]PageRange, len(r.Pages))
+	var fileOffset, encodedOffset int64
+	for index, page := range r.Pages {
+		ranges[index] = PageRange{index, fileOffset, page.FileLength, encodedOffset, page.EncodedLength}
+		fileOffset, encodedOffset = fileOffset+page.FileLength, encodedOffset+page.EncodedLength
+	}
+	return ranges
 }
 
 // Validate returns errcode.ErrCorrupt unless the pages cover the file and exactly the headDataLength bytes of the head's data.

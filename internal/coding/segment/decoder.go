@@ -37,10 +37,16 @@ type segmentKey struct {
 // It returns errcode.ErrUnavailable if their rank is below k. A wrong key block shows only later,
 // as an authentication failure in DecodeRows.
 func NewDecoder(code *mrlrc.Code, descriptor Descriptor, binding Binding, payloadLength int64, keyBlocks [][]byte) (*Decoder, error) {
-	context, err := newSegmentContext(code, descriptor, binding)
+	return NewDecoderForDigest(code, descriptor, binding.ComputeDigest(descriptor.ComputeID()), payloadLength, keyBlocks)
+}
+
+// NewDecoderForDigest is NewDecoder for a segment whose binding has the given digest.
+func NewDecoderForDigest(code *mrlrc.Code, descriptor Descriptor, digest BindingDigest, payloadLength int64, keyBlocks [][]byte) (*Decoder, error) {
+	context, err := newSegmentContext(code, descriptor, Binding{})
 	if err != nil {
 		return nil, err
 	}
+	context.additionalData = digest
 	if descriptor.IsExtent {
 		return nil, errcode.New(errcode.Invalid, "segment %s is an extent, which is decoded by pieces", context.id)
 	}

@@ -105,3 +105,25 @@ func (r *recovery) tryShares(key *segmentKey, row rowBuffers, shares mrlrc.Share
 	stripeDecoder, err := r.code.NewDecoder(shares)
 	return err == nil && r.openRow(r.workspace, key, stripeDecoder, row)
 }
+
+// FindWrongRows compares full rows of an extent, from firstRow on, with the nearest codeword. It is for rows that no reader can
+// authenticate. Every share must be present. isDecided is false if a row differs from each codeword in more shares than the code corrects.
+func FindWrongRows(code *mrlrc.Code, id ID, shares [][]byte, firstRow int64) (wrong mrlrc.ShareSet, isDecided bool) {
+	r := newRecovery(&Decoder{segmentContext: segmentContext{rowFormat: rowFormat{code: code}, id: id}}, nil)
+	defer r.workspace.release()
+	shape := code.GetShape()
+	correctableCount := (shape.GetRank(shape.GetAllShares()) - code.GetDimension()) / 2
+	for offset := 0; offset < len(shares[0]); offset += BlockSize {
+		word, valid := r.compressBlocks(r.workspace.sliceShares(shares, offset, BlockSize), firstRow+int64(offset/BlockSize)+1, r.rowWeights)
+		var nearest mrlrc.ShareSet
+		for nearest = range code.SearchConsistentSets(word, valid) {
+			break
+		}
+		differing := shape.GetAllShares().Subtract(nearest)
+		if differing.Count() > correctableCount {
+			return mrlrc.ShareSet{}, false
+		}
+		wrong = wrong.Union(differing)
+	}
+	return wrong, true
+}
