@@ -121,6 +121,8 @@ func (h *harness) newCommand(mutation catalog.Mutation) *commands.Command {
 	peer := identity.NewClientPeer("admin", identity.Grants{identity.AllBuckets: identity.Admin})
 	if written := mutation.GetWrittenSegment(); written != nil {
 		peer.Name = written.Record.Descriptor.Writer
+	} else if mutation.UsesExtents() || mutation.Abandon != nil && mutation.Abandon.Descriptors[0].IsExtent {
+		peer.Name = "lab"
 	} else if mutation.Move != nil {
 		peer = identity.NewServerPeer(topology.ServerID{Group: h.getMap().FindPlacement(mutation.Move.To).Groups[0]}, 0)
 	}
