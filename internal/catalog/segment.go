@@ -88,7 +88,8 @@ type Statement struct {
 	// Placement is, for ShareMovedAway and a registered ShareUnknown, where the segment was at the time of the statement.
 	// A segment only ever moves to placements with higher IDs.
 	Placement topology.PlacementID
-	// ShareLength is the committed length of a registered extent, and otherwise 0.
+	// ShareLength is the committed length of a registered extent, and otherwise 0. With ShareLive it is set only if a restore
+	// may have lost commits of the extent, until release-lost-shares.
 	ShareLength int64
 }
 

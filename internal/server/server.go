@@ -181,8 +181,8 @@ func (s *Server) startServices() (err error) {
 	s.collector = maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
 		MayHoldForeignShares: s.binding.mayHoldForeignShares,
-		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
-			return s.CodewordChecker.CompareShares(ctx, placement, successor, ids)
+		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID {
+			return s.CodewordChecker.CompareShares(ctx, placement, successor, lengths)
 		},
 	})
 	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)

@@ -251,12 +251,12 @@ func TestSourceKeepsRightSharesUntilSuccessorIsVerified(t *testing.T) {
 // A successor lacks its shares after a deletion, after a second move, and with a new disk.
 func TestComparisonDoesNotWaitForMissingShares(t *testing.T) {
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
-		var ids []segment.ID
+		lengths := map[segment.ID]int64{}
 		for _, entry := range f.entries {
-			ids = append(ids, entry.ID)
+			lengths[entry.ID] = entry.ShareLength
 		}
 		placement, startTime := f.getPlacement(), time.Now()
-		require.Empty(f.t, f.GetServer(getServer(0, 2)).CodewordChecker.CompareShares(f.t.Context(), placement.ID, getServer(5, 2), ids))
+		require.Empty(f.t, f.GetServer(getServer(0, 2)).CodewordChecker.CompareShares(f.t.Context(), placement.ID, getServer(5, 2), lengths))
 		require.Less(f.t, time.Since(startTime), time.Second)
 	})
 }

@@ -75,11 +75,8 @@ func visitIndexAfter(ctx context.Context, cluster *session.Session, placement to
 		if err != nil || len(page.Entries) == 0 {
 			return err
 		}
-		request := &shareapi.ProbeRequest{}
-		for _, entry := range page.Entries {
-			request.Segments, sequence = append(request.Segments, entry.ID), entry.Sequence
-		}
-		if err := visit(page.Entries, request); err != nil || !page.IsTruncated {
+		sequence = page.Entries[len(page.Entries)-1].Sequence
+		if err := visit(page.Entries, survey.NewRequest(0, survey.ListPointers(page.Entries))); err != nil || !page.IsTruncated {
 			return err
 		}
 	}

@@ -33,10 +33,7 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 		return locations, nil
 	}
 	// The highest placement ID cancels every moved-away statement that is still in transit.
-	request := &shareapi.ProbeRequest{Placement: summary.Map.LastPlacementID}
-	for _, entry := range entries {
-		request.Segments = append(request.Segments, entry.ID)
-	}
+	request := survey.NewRequest(summary.Map.LastPlacementID, survey.ListPointers(entries))
 	config, holders := summary.Config, groupHolders{}
 	s.probeGroups(ctx, summary, placement.Groups, request, holders)
 	var otherGroups []topology.GroupID

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -28,8 +29,19 @@ func (s *Service) confirmMove(ctx context.Context, request *catalog.MoveRequest)
 		return nil, errNotServing
 	}
 	from, to := clusterMap.FindPlacement(request.From), clusterMap.FindPlacement(request.To)
-	if from == nil || to == nil {
-		return nil, errcode.New(errcode.Stale, "placement %d or %d does not exist", request.From, request.To)
+	if from == nil || to == nil || from.Successor != to.ID {
+		return nil, errcode.New(errcode.Stale, "placement %d is not the successor of placement %d", request.To, request.From)
+	}
+	// No extent grows at a placement that has a successor, so these lengths are final.
+	probe, err := readLocal(s, func(view *queries.View) *shareapi.ProbeRequest {
+		probe := &shareapi.ProbeRequest{}
+		for _, id := range request.Segments {
+			probe.AddSegment(id, view.FindSegment(id).GetExtentLength())
+		}
+		return probe
+	})
+	if err != nil {
+		return nil, err
 	}
 	probeServers := func(placement *topology.Placement, isProbed func(index int, server topology.ServerID) bool) *survey.Result {
 		var servers []topology.ServerID
@@ -38,7 +50,7 @@ func (s *Service) confirmMove(ctx context.Context, request *catalog.MoveRequest)
 				servers = append(servers, server)
 			}
 		}
-		return survey.ProbeServers(ctx, s.options.Client, config, servers, &shareapi.ProbeRequest{Segments: request.Segments}, moveProbeTimeout)
+		return survey.ProbeServers(ctx, s.options.Client, config, servers, probe, moveProbeTimeout)
 	}
 	var claimed mrlrc.ShareSet
 	added := probeServers(to, func(index int, server topology.ServerID) bool {

@@ -48,10 +48,7 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 		return assessment{}
 	}
 	config, clusterMap := s.options.Credentials.GetConfig(), s.options.Catalog.GetCachedMap()
-	all := make([]*catalog.IndexEntry, len(entries))
-	for position := range entries {
-		all[position] = &entries[position]
-	}
+	all := survey.ListPointers(entries)
 	request := survey.NewRequest(task.Destination.ID, all)
 	request.IncludesDetails = options.needsPositions || len(request.Lengths) > 0
 	members := s.probeServers(ctx, s.listLiveMembers(), request)

@@ -65,7 +65,11 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 	// Another server could state a false length.
 	entry, isLengthKnown := &catalog.IndexEntry{ID: finding.Segment, Descriptor: finding.Descriptor, ShareLength: finding.ShareLength}, finding.IsOwn
 	if info, isStored := c.options.Store.Stat(finding.Segment); isStored && !isLengthKnown {
-		entry.ShareLength, isLengthKnown = info.Length, true
+		// The share of an extent may have further rows, which others lack.
+		if isLengthKnown = true; !info.Descriptor.IsExtent || entry.ShareLength <= 0 || entry.ShareLength > info.Length ||
+			!segment.IsBlockStart(entry.ShareLength) {
+			entry.ShareLength = info.Length
+		}
 	}
 	switch {
 	case placements[0] == 0, !isLengthKnown && len(run.groups) > 0 && !slices.Contains(run.groups, c.self.Group):

@@ -11,17 +11,17 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// CompareShares returns those of ids, which have moved to placement, whose shares are equal on this server and on successor.
+// CompareShares returns the keys of lengths, which have moved to placement, whose shares are equal up to those lengths on this server and on successor.
 // It records a finding for each that differs. The evidence is a check of these two servers alone, which this server
 // coordinates and decides. So a third server can fail it, as a dealer, but cannot make it pass.
-func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
+func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID {
 	contents := c.progressStore.getContents()
 	var entries []*catalog.IndexEntry
 	positions := map[segment.ID]uint64{}
-	for _, id := range ids {
+	for id, shareLength := range lengths {
 		position, hasFinding := contents.findFinding(id)
 		if info, isStored := c.options.Store.Stat(id); isStored && (!hasFinding || !contents.Findings[position].IsOfMovedShare) {
-			entries = append(entries, &catalog.IndexEntry{ID: id, Descriptor: info.Descriptor, ShareLength: info.Length})
+			entries = append(entries, &catalog.IndexEntry{ID: id, Descriptor: info.Descriptor, ShareLength: shareLength})
 			positions[id] = info.Generation
 		}
 	}

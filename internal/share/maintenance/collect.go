@@ -20,6 +20,7 @@ type dueShare struct {
 	queuedShare
 	isStored    bool
 	descriptor  segment.Descriptor // if isStored
+	length      int64              // if isStored
 	uploadEpoch uint64
 	quarantined []quarantine.Share
 	statement   catalog.Statement
@@ -84,7 +85,8 @@ func (c *Collector) takeDueShares() (shares []*dueShare) {
 	for _, entry := range queued {
 		info, isStored := c.Store.Stat(entry.id)
 		share := &dueShare{
-			queuedShare: entry, isStored: isStored, descriptor: info.Descriptor, uploadEpoch: info.Descriptor.UploadEpoch, quarantined: quarantined[entry.id],
+			queuedShare: entry, isStored: isStored, descriptor: info.Descriptor, length: info.Length,
+			uploadEpoch: info.Descriptor.UploadEpoch, quarantined: quarantined[entry.id],
 		}
 		if len(share.quarantined) > 0 {
 			share.uploadEpoch = share.quarantined[0].UploadEpoch
@@ -138,6 +140,9 @@ func (c *Collector) planShare(batch *collection, share *dueShare) {
 		if c.planRelease(batch, share); share.isStored {
 			batch.absent = append(batch.absent, share.id)
 		}
+	case c.mayHaveLostRows(share):
+		c.planRestoration(batch, share)
+		c.keepForNextSweep(share.uploadEpoch)
 	case state == catalog.ShareLive:
 		c.planRestoration(batch, share)
 	case state == catalog.ShareMovedAway:

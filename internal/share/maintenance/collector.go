@@ -45,8 +45,8 @@ type Options struct {
 	IsFull func() bool
 	// MayHoldForeignShares, if set, reports whether the store may hold shares of another catalog than the one that answers.
 	MayHoldForeignShares func() bool
-	// CompareShares returns those of ids whose shares are equal on this server and on successor, a server of placement.
-	CompareShares func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID
+	// CompareShares returns the keys of lengths whose shares are equal up to those lengths on this server and on successor, a server of placement.
+	CompareShares func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID
 }
 
 // Collector is the only code that erases shares. New shares, the dead log, sweeps and the quarantine all feed one queue, and one

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -172,7 +173,7 @@ func (f *fixture) probeServer(ctx context.Context, server topology.ServerID, req
 	return response, nil
 }
 
-func (f *fixture) compareShares(_ context.Context, _ topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID {
+func (f *fixture) compareShares(_ context.Context, _ topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID {
 	current := f.script.Load()
 	if current.whileComparing != nil {
 		current.whileComparing()
@@ -180,7 +181,7 @@ func (f *fixture) compareShares(_ context.Context, _ topology.PlacementID, succe
 	if current.hasOtherShare || successor != (topology.ServerID{Group: 5}) {
 		return nil
 	}
-	return ids
+	return slices.Collect(maps.Keys(lengths))
 }
 
 // The states of shareID in the store.

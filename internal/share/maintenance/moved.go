@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -44,7 +45,8 @@ func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (r
 	}
 	var erasure store.Erasure
 	for _, share := range shares {
-		if isVerified[share.id] && share.statement.State == catalog.ShareMovedAway && share.statement.Placement == share.equalPlacement {
+		if isVerified[share.id] && share.statement.State == catalog.ShareMovedAway && share.statement.Placement == share.equalPlacement &&
+			!c.mayHaveLostRows(share) {
 			erasure.Moved = append(erasure.Moved, share.id)
 		} else {
 			retained = append(retained, share)
@@ -72,14 +74,16 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 	isVerified := map[segment.ID]bool{}
 	for key, moved := range moves {
 		for _, share := range c.selectVerifiedShares(ctx, key.successor, moved) {
-			info, isStored := c.Store.Stat(share.id)
-			if !isStored || !info.UnverifiedSince.IsZero() {
+			// Of an extent, only the committed rows that this server has verified are compared.
+			info, _ := c.Store.Stat(share.id)
+			comparedLength := min(info.VerifiedLength, cmp.Or(share.statement.ShareLength, info.Length))
+			if comparedLength == 0 {
 				share.equalPlacement = key.placement
 			}
 			if share.equalPlacement == key.placement {
 				isVerified[share.id] = true
 			} else {
-				c.queueComparison(share.id, comparison{key, info.Length})
+				c.queueComparison(share.id, comparison{key, comparedLength})
 			}
 		}
 		wait.SendSignal(c.comparisonSignal)
@@ -102,7 +106,7 @@ func (c *Collector) selectVerifiedShares(ctx context.Context, server topology.Se
 	defer cancel()
 	request := &shareapi.ProbeRequest{}
 	for _, share := range shares {
-		request.Segments = append(request.Segments, share.id)
+		request.AddSegment(share.id, share.statement.ShareLength)
 	}
 	response, err := c.ProbeServer(ctx, server, request)
 	for position, share := range shares {
@@ -116,14 +120,14 @@ func (c *Collector) selectVerifiedShares(ctx context.Context, server topology.Se
 // runComparisons makes each share due that equals its successor's. The others are queued again with their next statement.
 func (c *Collector) runComparisons(ctx context.Context) {
 	for ctx.Err() == nil {
-		key, ids := c.selectUncompared()
-		if len(ids) == 0 {
+		key, lengths := c.selectUncompared()
+		if len(lengths) == 0 {
 			_ = wait.SleepUntilSignal(ctx, maxRetainedDelay, c.comparisonSignal)
 			continue
 		}
-		equal := c.CompareShares(ctx, key.placement, key.successor, ids)
+		equal := c.CompareShares(ctx, key.placement, key.successor, lengths)
 		c.withLock(func() {
-			for _, id := range ids {
+			for id := range lengths {
 				delete(c.uncompared, id)
 			}
 			c.queueSharesLocked(equal, 0, func(share *queuedShare) { share.equalPlacement = key.placement })
@@ -132,20 +136,21 @@ func (c *Collector) runComparisons(ctx context.Context) {
 	}
 }
 
-// selectUncompared returns up to classifyBatchSize segments of one move.
-func (c *Collector) selectUncompared() (selected move, ids []segment.ID) {
+// selectUncompared returns up to classifyBatchSize segments of one move, with the lengths to compare.
+func (c *Collector) selectUncompared() (selected move, lengths map[segment.ID]int64) {
+	lengths = map[segment.ID]int64{}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var byteCount int64
 	for id, queued := range c.uncompared {
-		if len(ids) == 0 || queued.move == selected {
-			selected, ids, byteCount = queued.move, append(ids, id), byteCount+queued.shareLength
+		if len(lengths) == 0 || queued.move == selected {
+			selected, lengths[id], byteCount = queued.move, queued.shareLength, byteCount+queued.shareLength
 		}
-		if len(ids) == classifyBatchSize || byteCount >= maxComparedBytes {
+		if len(lengths) == classifyBatchSize || byteCount >= maxComparedBytes {
 			break
 		}
 	}
-	return selected, ids
+	return selected, lengths
 }
 
 // CountRegisteredShares counts the stored shares, except those of writes that are unfinished or have failed. On a server in no

@@ -77,6 +77,8 @@ func (c *Collector) identifyDeadShares(ctx context.Context, shares []*dueShare) 
 func (c *Collector) getRetainedClass(share *dueShare) retainedClass {
 	state, clusterMap := share.statement.State, c.Catalog.GetCachedMap()
 	switch {
+	case c.mayHaveLostRows(share):
+		return retainedClass{share.descriptor.Bucket, reasonProtected}
 	case isRegistered(share.statement) || share.isDead() || !share.isHeld() || !share.isStored && !c.Store.IsQuarantined(share.id):
 		return retainedClass{}
 	case !share.isStored:
@@ -88,6 +90,14 @@ func (c *Collector) getRetainedClass(share *dueShare) retainedClass {
 	default:
 		return retainedClass{share.descriptor.Bucket, reasonOpenEpoch}
 	}
+}
+
+// mayHaveLostRows reports whether share is longer than the length that a restored catalog has for its extent. The further rows
+// may belong to lost commits, so it counts as unregistered until their release.
+func (c *Collector) mayHaveLostRows(share *dueShare) bool {
+	clusterMap, committedLength := c.Catalog.GetCachedMap(), share.statement.ShareLength
+	return committedLength > 0 && share.length > committedLength &&
+		(clusterMap == nil || clusterMap.HasProtectedShares && share.uploadEpoch < clusterMap.RestoreEpoch)
 }
 
 func isRegistered(statement catalog.Statement) bool {

@@ -40,6 +40,15 @@ func NewRequest(placement topology.PlacementID, entries []*catalog.IndexEntry) *
 	return request
 }
 
+// ListPointers returns the address of each of entries.
+func ListPointers(entries []catalog.IndexEntry) []*catalog.IndexEntry {
+	pointers := make([]*catalog.IndexEntry, len(entries))
+	for position := range entries {
+		pointers[position] = &entries[position]
+	}
+	return pointers
+}
+
 // AddSegment adds a segment to request, with its shareLength if it is an extent.
 func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segment.Descriptor, shareLength int64) {
 	if !descriptor.IsExtent {

@@ -47,7 +47,6 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 		statement := &statements[index]
 		statement.ID = share.ID
 		record := v.FindSegment(share.ID)
-		statement.ShareLength = record.GetExtentLength()
 		switch {
 		case record == nil:
 			statement.State = v.classifyUnregistered(cluster, share)
@@ -57,6 +56,10 @@ func (v *View) ClassifyShares(request *catalog.ClassifyRequest) []catalog.Statem
 			statement.State, statement.Placement = catalog.ShareUnknown, record.Record.Placement
 		default:
 			statement.State, statement.Placement = catalog.ShareMovedAway, record.Record.Placement
+		}
+		// Two voters must agree on a statement, and would seldom do so on the length of an extent that still grows.
+		if statement.State != catalog.ShareLive || share.UploadEpoch < cluster.GetProtectedEpochEnd() {
+			statement.ShareLength = record.GetExtentLength()
 		}
 	}
 	return statements
