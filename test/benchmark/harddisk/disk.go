@@ -59,7 +59,8 @@ func (d *Disk) GetCounters() Counters {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	counters := d.queue.counters
-	counters.BusyTime -= max(0, time.Until(d.queue.idleAt))
+	counters.QueuedTime = max(0, time.Until(d.queue.idleAt))
+	counters.BusyTime -= counters.QueuedTime
 	return counters
 }
 

@@ -33,13 +33,15 @@ type Counters struct {
 	SeekCount, FlushCount   int64
 	ReadBytes, WrittenBytes int64
 	BusyTime                time.Duration
+	// QueuedTime is the work that the disk has yet to do.
+	QueuedTime time.Duration
 }
 
 // Subtract returns the increase since earlier.
 func (c Counters) Subtract(earlier Counters) Counters {
 	return Counters{
 		c.SeekCount - earlier.SeekCount, c.FlushCount - earlier.FlushCount,
-		c.ReadBytes - earlier.ReadBytes, c.WrittenBytes - earlier.WrittenBytes, c.BusyTime - earlier.BusyTime,
+		c.ReadBytes - earlier.ReadBytes, c.WrittenBytes - earlier.WrittenBytes, c.BusyTime - earlier.BusyTime, c.QueuedTime - earlier.QueuedTime,
 	}
 }
 

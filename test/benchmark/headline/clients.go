@@ -40,9 +40,13 @@ func (t *testbed) openLibraryClient(ctx context.Context, _ int) (bench.Store, er
 
 // startGateway starts a gateway without caches inside zone. The S3 requests reach it there, and cross no limited link.
 func (t *testbed) startGateway(_ context.Context, zone int) (bench.Store, error) {
+	return t.startGatewayProgram(t.cluster.GetExecutable(), zone)
+}
+
+func (t *testbed) startGatewayProgram(executable string, zone int) (bench.Store, error) {
 	var process *gatewaytest.Process
 	if err := t.enterZone(zone, func() (err error) {
-		process, err = gatewaytest.StartProcess(t.cluster.GetExecutable(), t.getGatewayConfigPath(zone), io.Discard,
+		process, err = gatewaytest.StartProcess(executable, t.getGatewayConfigPath(zone), io.Discard,
 			"--no-cache", "--zone", strconv.Itoa(zone))
 		return err
 	}); err != nil {

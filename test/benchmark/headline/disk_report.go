@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/bench"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/test/benchmark/harddisk"
 )
 
 // diskResults is the last line of a run with -disks.
 type diskResults struct {
-	Revision    string              `json:"revision,omitempty"`
-	GroupCount  int                 `json:"group_count"`
-	Dataset     bench.Dataset       `json:"dataset"`
-	Disk        harddisk.Parameters `json:"disk"`
-	RoundTripMs float64             `json:"round_trip_ms"`
-	Scenarios   []any               `json:"scenarios"`
-	Error       string              `json:"error,omitempty"`
+	Revision       string              `json:"revision,omitempty"`
+	WriterRevision string              `json:"writer_revision,omitempty"`
+	GroupCount     int                 `json:"group_count"`
+	Dataset        bench.Dataset       `json:"dataset"`
+	Disk           harddisk.Parameters `json:"disk"`
+	RoundTripMs    float64             `json:"round_trip_ms"`
+	Scenarios      []any               `json:"scenarios"`
+	Error          string              `json:"error,omitempty"`
 }
 
 // diskConsumption sums the modelled disks of all servers.
@@ -57,6 +59,7 @@ type phase struct {
 	Name string `json:"name"`
 	bench.Summary
 	Consumption consumption `json:"consumption"`
+	Time        timeSplits  `json:"time"`
 	// These three are per server, as if one placement held all files.
 	SeeksPerGigabyte       float64 `json:"seeks_per_server_and_gigabyte"`
 	FlushesPerGigabyte     float64 `json:"flushes_per_server_and_gigabyte"`
@@ -80,7 +83,7 @@ func (t *testbed) measurePhase(ctx context.Context, name string, run func() (*be
 	used, gigabytes := computeConsumption(before, after, nil), float64(max(1, result.Reads.Bytes+result.Writes.Bytes))/1e9
 	serverGigabytes := gigabytes * float64(t.config.Shape.ZoneCount*t.config.Shape.GroupSize)
 	return &phase{
-		Name: name, Summary: result.Summary, Consumption: used,
+		Name: name, Summary: result.Summary, Consumption: used, Time: computeTimeSplits(listWork(before, after), used.Seconds),
 		SeeksPerGigabyte:       float64(used.Disks.SeekCount) / serverGigabytes,
 		FlushesPerGigabyte:     float64(used.Disks.FlushCount) / serverGigabytes,
 		DiskSecondsPerGigabyte: used.Disks.BusySeconds / serverGigabytes,
@@ -100,7 +103,7 @@ func (p *phase) formatSummary() string {
 	return p.Name + ":" + formatOperations("writes", p.Writes) + formatOperations("reads", p.Reads) +
 		fmt.Sprintf("\n  per server and GB: %.0f seeks, %.0f flushes; disks %.0f%% busy, at most %.0f%%; CPU-s per GB: servers %.1f, gateways %.1f",
 			p.SeeksPerGigabyte, p.FlushesPerGigabyte, 100*p.Consumption.Disks.Utilization, 100*p.Consumption.Disks.MaxUtilization,
-			p.ServerCPUPerGigabyte, p.GatewayCPUPerGigabyte)
+			p.ServerCPUPerGigabyte, p.GatewayCPUPerGigabyte) + p.Time.formatSummary()
 }
 
 // diskRebuildReport describes the rebuild of the lost group or, without one, of the lost server.
@@ -109,21 +112,27 @@ type diskRebuildReport struct {
 	// MegabytesPerSecond counts from the start of the rebuild to its last progress, and the steady rate from its first.
 	MegabytesPerSecond       float64 `json:"megabytes_per_second_per_target"`
 	SteadyMegabytesPerSecond float64 `json:"steady_megabytes_per_second_per_target"`
+	// JobSeconds is the result of computeJobPeriod, and JobMegabytesPerSecond the rate in it.
+	JobSeconds            float64 `json:"job_seconds"`
+	JobMegabytesPerSecond float64 `json:"job_megabytes_per_second_per_target"`
+	// Time covers the job period. It includes the checks that followed it within the window.
+	Time timeSplits `json:"time"`
 	// Cost is nil beside clients, whose own cost varies by more than that of the rebuild.
 	Cost *rebuildCost `json:"cost,omitempty"`
 }
 
 // rebuildCost includes the rebuilds of all lost servers, less the work of an equally long healthy period.
 type rebuildCost struct {
-	BytesPerByte          float64 `json:"bytes_per_rebuilt_byte"`
-	CrossZoneBytesPerByte float64 `json:"cross_zone_bytes_per_rebuilt_byte"`
-	DiskReadBytesPerByte  float64 `json:"disk_read_bytes_per_rebuilt_byte"`
-	SeeksPerGigabyte      float64 `json:"seeks_per_rebuilt_gigabyte"`
-	FlushesPerGigabyte    float64 `json:"flushes_per_rebuilt_gigabyte"`
-	CPUPerGigabyte        float64 `json:"cpu_seconds_per_rebuilt_gigabyte"`
+	BytesPerByte           float64 `json:"bytes_per_rebuilt_byte"`
+	CrossZoneBytesPerByte  float64 `json:"cross_zone_bytes_per_rebuilt_byte"`
+	DiskReadBytesPerByte   float64 `json:"disk_read_bytes_per_rebuilt_byte"`
+	SeeksPerGigabyte       float64 `json:"seeks_per_rebuilt_gigabyte"`
+	FlushesPerGigabyte     float64 `json:"flushes_per_rebuilt_gigabyte"`
+	DiskSecondsPerGigabyte float64 `json:"disk_seconds_per_rebuilt_gigabyte"`
+	CPUPerGigabyte         float64 `json:"cpu_seconds_per_rebuilt_gigabyte"`
 }
 
-func (t *trial) computeDiskRebuildReport(r *report) *diskRebuildReport {
+func (t *trial) computeDiskRebuildReport(r *report, series [][]diskSample, healthyWork, windowWork map[topology.ServerID]timeSplit) *diskRebuildReport {
 	line, targetCount := &t.timeline, t.serverCount
 	getBytes := func(point progressPoint) int64 { return point.rebuiltBytes }
 	if t.losesGroup {
@@ -146,6 +155,14 @@ func (t *trial) computeDiskRebuildReport(r *report) *diskRebuildReport {
 		MegabytesPerSecond:       getRate(getBytes(last), line.start),
 		SteadyMegabytesPerSecond: getRate(getBytes(last)-getBytes(first), first.time),
 	}
+	shareBytes := getBytes(last) / int64(targetCount)
+	if result.JobSeconds = computeJobPeriod(series, shareBytes).Seconds(); result.JobSeconds > 0 {
+		result.JobMegabytesPerSecond = float64(shareBytes) / 1e6 / result.JobSeconds
+		for server, work := range windowWork {
+			windowWork[server] = work.addScaled(healthyWork[server], (result.JobSeconds-r.Window.Seconds)/r.Healthy.Seconds)
+		}
+		result.Time = computeTimeSplits(windowWork, result.JobSeconds)
+	}
 	if t.isIdle {
 		result.Cost = r.computeRebuildCost()
 	}
@@ -158,22 +175,23 @@ func (r *report) computeRebuildCost() *rebuildCost {
 		return (float64(windowCount) - float64(healthyCount)*r.Window.Seconds/r.Healthy.Seconds) / rebuiltBytes
 	}
 	return &rebuildCost{
-		BytesPerByte:          getPerByte(r.Healthy.RepairBytes, r.Window.RepairBytes),
-		CrossZoneBytesPerByte: getPerByte(healthy.CrossZoneBytes, window.CrossZoneBytes),
-		DiskReadBytesPerByte:  getPerByte(healthy.ReadBytes, window.ReadBytes),
-		SeeksPerGigabyte:      getPerByte(healthy.SeekCount, window.SeekCount) * 1e9,
-		FlushesPerGigabyte:    getPerByte(healthy.FlushCount, window.FlushCount) * 1e9,
-		CPUPerGigabyte:        r.RepairCPUSeconds / rebuiltBytes * 1e9,
+		BytesPerByte:           getPerByte(r.Healthy.RepairBytes, r.Window.RepairBytes),
+		CrossZoneBytesPerByte:  getPerByte(healthy.CrossZoneBytes, window.CrossZoneBytes),
+		DiskReadBytesPerByte:   getPerByte(healthy.ReadBytes, window.ReadBytes),
+		SeeksPerGigabyte:       getPerByte(healthy.SeekCount, window.SeekCount) * 1e9,
+		FlushesPerGigabyte:     getPerByte(healthy.FlushCount, window.FlushCount) * 1e9,
+		DiskSecondsPerGigabyte: (window.BusySeconds - healthy.BusySeconds*r.Window.Seconds/r.Healthy.Seconds) / rebuiltBytes * 1e9,
+		CPUPerGigabyte:         r.RepairCPUSeconds / rebuiltBytes * 1e9,
 	}
 }
 
 func (r *report) formatDiskSummary() string {
-	summary := fmt.Sprintf("\n  disks: %.1f MB/s for each of %d targets (%.1f after the first progress); %.0f%% -> %.0f%% busy, at most %.0f%%",
-		r.Disks.MegabytesPerSecond, r.Disks.TargetCount, r.Disks.SteadyMegabytesPerSecond,
+	summary := fmt.Sprintf("\n  disks: %.1f MB/s for each of %d targets (%.1f after the first progress; %.1f in the %.2f s of the jobs); %.0f%% -> %.0f%% busy, at most %.0f%%",
+		r.Disks.MegabytesPerSecond, r.Disks.TargetCount, r.Disks.SteadyMegabytesPerSecond, r.Disks.JobMegabytesPerSecond, r.Disks.JobSeconds,
 		100*r.Healthy.Disks.Utilization, 100*r.Window.Disks.Utilization, 100*r.Window.Disks.MaxUtilization)
 	if cost := r.Disks.Cost; cost != nil {
-		summary += fmt.Sprintf("\n  per rebuilt byte %.1f bytes across zones and %.1f read from disks; per rebuilt GB %.0f seeks and %.0f flushes",
-			cost.CrossZoneBytesPerByte, cost.DiskReadBytesPerByte, cost.SeeksPerGigabyte, cost.FlushesPerGigabyte)
+		summary += fmt.Sprintf("\n  per rebuilt byte %.1f bytes across zones and %.1f read from disks; per rebuilt GB %.0f seeks, %.0f flushes and %.0f disk-seconds",
+			cost.CrossZoneBytesPerByte, cost.DiskReadBytesPerByte, cost.SeeksPerGigabyte, cost.FlushesPerGigabyte, cost.DiskSecondsPerGigabyte)
 	}
-	return summary
+	return summary + r.Disks.Time.formatSummary()
 }

@@ -26,20 +26,25 @@ const (
 	partSize, partConcurrency = 8 << 20, 10
 	// The default cache holds cachedDataShare of a server's shares, and at least minCacheBytes.
 	cachedDataShare, minCacheBytes = 0.1, 16 << 20
+	// Without clients the cache cannot hide a read of theirs, and idleCacheBytes is less than a server of 8 GB has.
+	idleCacheBytes = 1 << 30
 	// calibrationLoad is the fraction of the disks' time at which the cost of a range read is measured.
 	calibrationLoad = 0.3
 )
 
 // diskOptions are the flags of a run on modelled hard disks.
 type diskOptions struct {
-	isModelled bool
-	revision   string
-	parameters harddisk.Parameters
-	roundTrip  time.Duration
+	isModelled               bool
+	revision, writerRevision string
+	hasDefaultCache          bool
+	repairCoreCount          float64
+	parameters               harddisk.Parameters
+	roundTrip                time.Duration
 	// clientLoad is the fraction of the disks' time that the clients use.
 	clientLoad    float64
 	transferCount int
-	build         *modelbuild.Build
+	// writerBuild is nil without a writerRevision.
+	build, writerBuild *modelbuild.Build
 }
 
 // completeDiskOptions sets what -disks implies, and validates the result.
@@ -49,6 +54,7 @@ func (o *options) completeDiskOptions() error {
 	}
 	o.usesGateways, o.readsRanges = true, true
 	serverBytes := float64(o.dataset.ObjectCount) * o.getMeanFileSize() * writeExpansion / float64(o.groupCount*topology.NewConfig(nil).Shape.GroupSize)
+	o.disks.hasDefaultCache = o.disks.parameters.CacheBytes == 0
 	o.disks.parameters.CacheBytes = cmp.Or(o.disks.parameters.CacheBytes, max(minCacheBytes, int64(cachedDataShare*serverBytes)))
 	return o.disks.parameters.Validate()
 }
@@ -63,8 +69,18 @@ func runOnModelledDisks(ctx context.Context, options *options) error {
 	if disks.build, err = modelbuild.BuildRevision(ctx, directory, disks.revision); err != nil {
 		return err
 	}
+	if disks.writerRevision != "" {
+		writerDirectory := filepath.Join(directory, "writer")
+		if err = os.Mkdir(writerDirectory, 0o755); err == nil {
+			disks.writerBuild, err = modelbuild.BuildRevision(ctx, writerDirectory, disks.writerRevision)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	results := diskResults{
-		Revision: disks.revision, GroupCount: options.groupCount, Dataset: options.dataset, Disk: disks.parameters, RoundTripMs: disks.roundTrip.Seconds() * 1000,
+		Revision: disks.revision, WriterRevision: disks.writerRevision,
+		GroupCount: options.groupCount, Dataset: options.dataset, Disk: disks.parameters, RoundTripMs: disks.roundTrip.Seconds() * 1000,
 	}
 	if err = runEachScenario(ctx, options, func(report any) error {
 		results.Scenarios = append(results.Scenarios, report)
@@ -116,6 +132,21 @@ func (t *testbed) writeModelSettings() error {
 		}
 	}
 	return errors.Join(errs...)
+}
+
+// newWriter returns the workload that stores the files of a rebuild, through gateways of the writer's revision if there is one.
+func (t *testbed) newWriter() (*bench.Workload, error) {
+	if t.disks.writerBuild == nil {
+		return t.workload, nil
+	}
+	stores := make([]bench.Store, zoneCount)
+	for zone := range stores {
+		var err error
+		if stores[zone], err = t.startGatewayProgram(t.disks.writerBuild.GetExecutable(), zone); err != nil {
+			return nil, err
+		}
+	}
+	return bench.NewWorkload(t.dataset, stores...)
 }
 
 func (t *testbed) dropCaches() error {

@@ -33,7 +33,7 @@ type options struct {
 	links                                  linkOptions
 	labs                                   labOptions
 	disks                                  diskOptions
-	timeout                                time.Duration
+	timeout, crashInterval                 time.Duration
 	scenarioNames                          []string
 }
 
@@ -58,6 +58,7 @@ func parseOptions() (*options, error) {
 	flag.BoolVar(&o.usesGateways, "gateways", false, "send the load through one S3 gateway per zone; -link-rate implies it")
 	flag.BoolVar(&o.readsRanges, "ranges", false, "only read, in ranges of 4 KB to 1 MiB; -link-rate implies it")
 	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "limit of every wait for the cluster to reach a state")
+	flag.DurationVar(&o.crashInterval, "crash-interval", time.Second, "time between two crashes in the scenarios crashes and idle-crashes")
 	flag.Float64Var(&o.links.megabitsPerSecond, "link-rate", 0, "Mbit/s of each zone's link in each direction; needs ip and tc (default: loopback)")
 	flag.DurationVar(&o.links.queueDuration, "link-queue", 100*time.Millisecond, "length of a link's queue")
 	flag.Float64Var(&o.links.readerShare, "link-load", 0.1, "fraction of each link that the readers use, in place of -rate")
@@ -67,10 +68,12 @@ func parseOptions() (*options, error) {
 	flag.IntVar(&o.labs.parallelCount, "lab-parallel", len(labCases), "number of lab cases that run at once, each behind its own link")
 	flag.BoolVar(&o.disks.isModelled, "disks", false, "model hard disks and the delay between zones, and send S3 parts; builds its own -executable")
 	flag.StringVar(&o.disks.revision, "revision", "", "with -disks, the commit whose servers and gateways run (default: the working tree)")
+	flag.StringVar(&o.disks.writerRevision, "writer-revision", "", "with -disks, the commit whose gateways store the files of a rebuild; 790e806 writes a segment per part")
+	flag.Float64Var(&o.disks.repairCoreCount, "repair-cores", 1, "with -disks, repair_cpu_share: each server stands for a machine; 0 selects the default of a shared host")
 	flag.Float64Var(&o.disks.parameters.SeeksPerSecond, "disk-seeks", 150, "seeks per second of each disk")
 	diskRate, cacheSize := config.ByteSize(200e6), config.ByteSize(0)
 	flag.Var(&diskRate, "disk-rate", "bytes per second of each disk")
-	flag.Var(&cacheSize, "disk-cache", "each server's page cache (default: a tenth of its shares, and at least 16MiB)")
+	flag.Var(&cacheSize, "disk-cache", "each server's page cache (default: 1GiB in the idle scenarios; otherwise a tenth of its shares, and at least 16MiB)")
 	flag.DurationVar(&o.disks.parameters.PageLifetime, "disk-page-lifetime", 10*time.Second, "time after which an unused page leaves the cache")
 	flag.Float64Var(&o.disks.clientLoad, "disk-load", 0.3, "fraction of the disks' time that the clients use, in place of -rate")
 	flag.DurationVar(&o.disks.roundTrip, "round-trip", 20*time.Millisecond, "with -disks, the round trip between zones; 0 removes the relay that adds it and counts its bytes")
@@ -139,6 +142,9 @@ func runEachScenario(ctx context.Context, options *options, writeReport func(any
 
 // runOnNewCluster gives each scenario balanced placements and no connections left from an earlier rebuild.
 func runOnNewCluster(ctx context.Context, options options, name string, writeReport func(any) error) (err error) {
+	if options.disks.hasDefaultCache && scenarios[name].isIdle {
+		options.disks.parameters.CacheBytes = idleCacheBytes
+	}
 	testbed := &testbed{options: &options}
 	defer func() { err = errors.Join(err, testbed.close()) }()
 	if testbed.hasLabs = name == labScenario; testbed.hasLabs {

@@ -45,7 +45,7 @@ type scenario struct {
 	returnsLate bool
 	// isUnrepaired pauses repair for a window as long as the healthy period, which shows what the loss alone costs a read.
 	isUnrepaired bool
-	// killsProcessors kills and restarts a processing node every second of the rebuild.
+	// killsProcessors kills and restarts a processing node every crashInterval of the rebuild.
 	killsProcessors bool
 
 	isIdle, isColdScan bool
@@ -70,6 +70,7 @@ var scenarios = map[string]scenario{
 	"idle-server": {serverCount: 1, isIdle: true},
 	"server":      {serverCount: 1},
 
+	"idle-crashes":      {losesGroup: true, isIdle: true, killsProcessors: true},
 	"idle-group-plus-2": {losesGroup: true, serverCount: 2, isIdle: true},
 }
 
@@ -193,6 +194,10 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 	if t.killsProcessors {
 		faults.Go(func() { crashErr = t.crashProcessors(faultContext, healthy.Map) })
 	}
+	var series [][]diskSample
+	if t.disks.isModelled {
+		faults.Go(func() { series = t.sampleTargets(faultContext) })
+	}
 	err := t.followRebuild(ctx, healthy)
 	stopFaults()
 	faults.Wait()
@@ -210,7 +215,7 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 	}
 	report.addRebuild(t)
 	if t.disks.isModelled {
-		report.Disks = t.computeDiskRebuildReport(report)
+		report.Disks = t.computeDiskRebuildReport(report, series, listWork(start, before), listWork(before, after))
 	}
 	return nil
 }
@@ -275,7 +280,7 @@ func (t *trial) replaceServers(ctx context.Context) error {
 	return t.cluster.Start(ctx, targets...)
 }
 
-// crashProcessors kills one server per second of the rebuild, and starts it again, until ctx ends. The server is the
+// crashProcessors kills one server per crashInterval of the rebuild, and starts it again, until ctx ends. The server is the
 // processing node of a job or, if processorSearchTimeout finds none, any server that the jobs may use.
 func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) error {
 	var candidates []topology.ServerID
@@ -300,7 +305,7 @@ func (t *trial) crashProcessors(ctx context.Context, clusterMap *topology.Map) e
 		}
 		t.crashCount++
 		t.processorCrashCount += min(1, statistics.ProcessingJobCount)
-		_ = wait.Sleep(ctx, time.Second-time.Since(searchStart))
+		_ = wait.Sleep(ctx, t.crashInterval-time.Since(searchStart))
 		searchStart = time.Now()
 	}
 	return nil

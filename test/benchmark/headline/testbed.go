@@ -71,7 +71,11 @@ func (t *testbed) start(ctx context.Context) (err error) {
 }
 
 func (t *testbed) populateCluster(ctx context.Context) error {
-	result, err := t.workload.Populate(ctx, t.getConcurrency())
+	writer, err := t.newWriter()
+	if err != nil {
+		return err
+	}
+	result, err := writer.Populate(ctx, t.getConcurrency())
 	if err != nil {
 		return err
 	}
@@ -139,6 +143,7 @@ func (t *testbed) provisionCluster(ctx context.Context, options devcluster.Optio
 		t.cluster, err = devcluster.Provision(options)
 		return err
 	}
+	options.ServerSettings = map[string]any{"repair_cpu_share": t.disks.repairCoreCount}
 	if t.cluster, err = t.disks.build.Provision(ctx, options); err != nil {
 		return err
 	}

@@ -16,8 +16,9 @@ import (
 
 // serverUsage holds one server process's totals.
 type serverUsage struct {
-	processID  int
-	cpuSeconds float64
+	processID int
+	// runnableSeconds is set only with models.
+	cpuSeconds, runnableSeconds float64
 	// writtenBytes counts the bytes passed to write system calls, for sockets and files.
 	writtenBytes uint64
 	repair       repair.Statistics
@@ -84,6 +85,7 @@ func (t *testbed) readServerUsage(ctx context.Context, server topology.ServerID)
 	}
 	totals.cpuSeconds, totals.writtenBytes, totals.repair = stat.CPUTime(), counters.WChar, *statistics
 	if t.disks.isModelled {
+		totals.runnableSeconds = readRunnableSeconds(totals.processID)
 		totals.model, err = instrument.FetchCounters(t.getServerConfigPath(server))
 	}
 	return totals, err

@@ -41,8 +41,11 @@ func (b *Build) Provision(ctx context.Context, options devcluster.Options) (*dev
 	if err != nil {
 		return nil, err
 	}
-	return devcluster.Open(options.Directory, filepath.Join(b.directory, "coset"))
+	return devcluster.Open(options.Directory, b.GetExecutable())
 }
+
+// GetExecutable returns the path of the coset binary.
+func (b *Build) GetExecutable() string { return filepath.Join(b.directory, "coset") }
 
 func buildPackages(ctx context.Context, outputDirectory, revision string, packagePaths ...string) error {
 	paths, err := runCommand(ctx, "", "go", "env", "GOROOT", "GOMOD")
