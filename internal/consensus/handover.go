@@ -13,6 +13,10 @@ const (
 	maxHandoverPause = 5 * time.Minute
 )
 
+// slowDurationPerConnection is how long a leader must be slow without a break, for each of its connections, before it hands over.
+// Its successor needs a handshake with every server and writer, so in a large cluster a handover costs more than a short overload.
+const slowDurationPerConnection = 10 * time.Millisecond
+
 // handoverHistory spaces the handovers that this member has seen, or has learned of from another voter.
 type handoverHistory struct {
 	lastTime time.Time
@@ -50,10 +54,12 @@ func (n *node) handOverIfSlowLocked() {
 	if len(n.log.Applied.Membership.Learners) > 0 {
 		pause = 2 * maxHandoverPause // A handover restarts the learners' snapshots, which may be what slows the leader.
 	}
-	isDue := time.Since(n.handovers.lastTime) > pause || n.getDiskDelay() > n.getElectionTimeout()
+	slowSince := n.peers.slowSince[n.identity.Member]
+	minSlowDuration := min(time.Duration(n.options.Server.GetStats().ConnectionCount)*slowDurationPerConnection, maxHandoverPause)
+	isDue := time.Since(n.handovers.lastTime) > pause && time.Since(slowSince) >= minSlowDuration || n.getDiskDelay() > n.getElectionTimeout()
 	// n.isLeader lags behind Raft, which as a follower would pass the transfer on to the new leader.
 	status := n.raw.BasicStatus()
-	if status.RaftState != raft.StateLeader || n.peers.slowSince[n.identity.Member].IsZero() || !isDue || status.LeadTransferee != 0 {
+	if status.RaftState != raft.StateLeader || slowSince.IsZero() || !isDue || status.LeadTransferee != 0 {
 		return
 	}
 	successor := n.peers.selectSuccessor(n.listProgressLocked(), n.log.Applied.Membership.Voters)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -21,6 +22,8 @@ const (
 	// The remaining durations below which a member renews its lease. Followers normally copy the leader's in their polls.
 	leaderRenewalThreshold   = recoveryplan.LeaseDuration * 4 / 5
 	followerRenewalThreshold = recoveryplan.LeaseDuration / 2
+	// maxExchangeRate bounds the requests per second of the censuses that mutations wait for while a voter is silent.
+	maxExchangeRate = 10_000
 )
 
 // CheckLease returns an error if another catalog may have replaced that of this server's member without its knowledge.
@@ -51,14 +54,30 @@ func (h *Host) ConfirmReachability(ctx context.Context, startTime time.Time) err
 	if err != nil {
 		return err
 	}
+	waitForAll := func(ctx context.Context) error {
+		return h.WaitForVoters(ctx, startTime, func(_ quorum.Membership, silent []quorum.MemberID) bool { return len(silent) == 0 })
+	}
 	if !n.hasLateVoter() {
-		voterContext, cancel := context.WithTimeout(ctx, n.options.TickInterval)
+		// The wait grows with the time that the commit took. Otherwise a busy leader would find every voter late, and add a census to its load.
+		voterContext, cancel := context.WithTimeout(ctx, min(max(2*time.Since(startTime), n.options.TickInterval), n.getElectionTimeout()))
 		defer cancel()
-		if h.WaitForVoters(voterContext, startTime, func(_ quorum.Membership, silent []quorum.MemberID) bool { return len(silent) == 0 }) == nil {
+		if waitForAll(voterContext) == nil {
 			return nil
 		}
 	}
-	return h.RenewLease(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var hasAllVoters atomic.Bool
+	go func() {
+		if waitForAll(ctx) == nil {
+			hasAllVoters.Store(true)
+			cancel()
+		}
+	}()
+	if err := h.RenewLease(ctx); !hasAllVoters.Load() {
+		return err
+	}
+	return nil
 }
 
 // RenewLease returns nil once a census that began after the call has renewed the lease. Concurrent calls share one.
@@ -77,8 +96,9 @@ func (h *Host) RenewLease(ctx context.Context) error {
 // hasLateVoter reports whether a voter is slow or has missed heartbeats, so that a renewal of the lease is faster than its answer.
 func (n *node) hasLateVoter() (isLate bool) {
 	_ = n.withLock(func() error { // The caller's next step reports a stopped member.
+		maxSilence := time.Duration(3 * n.contacts.GetSlowdown() * float64(n.options.TickInterval))
 		isLate = slices.ContainsFunc(n.log.Applied.Membership.Voters, func(voter quorum.MemberID) bool {
-			return voter != n.identity.Member && (n.contacts.GetSilence(voter) > 3*n.options.TickInterval || !n.peers.slowSince[voter].IsZero())
+			return voter != n.identity.Member && (n.contacts.GetSilence(voter) > maxSilence || n.peers.isSlowToAnswer(voter))
 		})
 		return nil
 	})
@@ -95,6 +115,7 @@ func (n *node) extendLeaseLocked(startTime time.Time, duration time.Duration) {
 // runLeaseRenewal renews the lease while the gate is open.
 func (n *node) runLeaseRenewal() error {
 	startTime := time.Now()
+	var nextCensusTime time.Time
 	var tally lineage.Tally
 	for hadLease := false; ; {
 		var isDue, hasLease bool
@@ -113,6 +134,7 @@ func (n *node) runLeaseRenewal() error {
 				"server_count", tally.AnswerCount, "required_server_count", tally.RequiredCount)
 		}
 		if hadLease = hasLease; isDue {
+			nextCensusTime = time.Now().Add(time.Duration(n.options.Lineage.GetState().Config.CountServers()) * time.Second / maxExchangeRate)
 			tally = n.takeCensus(n.countLeaseSet)
 		}
 		if isDue && tally.IsSufficient() {
@@ -122,7 +144,7 @@ func (n *node) runLeaseRenewal() error {
 				return nil
 			})
 		}
-		if wait.SleepUntilSignal(n.ctx, n.getElectionTimeout()/2, n.wakeLeaseRenewal) != nil {
+		if wait.SleepUntilSignal(n.ctx, n.getElectionTimeout()/2, n.wakeLeaseRenewal) != nil || wait.Sleep(n.ctx, time.Until(nextCensusTime)) != nil {
 			return nil
 		}
 	}

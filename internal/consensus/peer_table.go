@@ -84,6 +84,12 @@ func (t *peerTable) updateSlowVoters(voters []quorum.MemberID) {
 	}
 }
 
+// isSlowToAnswer reports whether voter is slow for another reason than its disk, which delays no heartbeat.
+func (t *peerTable) isSlowToAnswer(voter quorum.MemberID) bool {
+	peer := t.states[voter]
+	return !t.slowSince[voter].IsZero() && (peer == nil || peer.report.Member == 0 || timing.IsExcessiveDelay(peer.delay-peer.report.DiskDelay, t.listDelays()))
+}
+
 // isOnlyDistant reports whether the round trip to the nearest voter of its zone explains a slow voter's delay.
 // Such a voter makes a poor leader, but nothing is wrong with it.
 func (t *peerTable) isOnlyDistant(voter, self quorum.MemberID, config *topology.Config) bool {

@@ -243,6 +243,7 @@ func (c *clientConnection) handleMessage(frame *frameHeader, header []byte, body
 	if call != nil {
 		call.TransitTime = frame.getTransitTime(now - max(call.startTime, c.connectTime))
 		c.remote.client.observeTransit(call.TransitTime)
+		c.remote.recordRoundTripLocked(call.TransitTime)
 		// A refusal can arrive while the request is still being sent.
 		c.startFlush(c.sender.reclaim(&call.message))
 	}

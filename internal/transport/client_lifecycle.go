@@ -109,7 +109,11 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 		return nil, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	// A dial takes two round trips.
-	client.observeTransit((wait.GetMonotonicTime() - startTime) / 2)
+	roundTrip := (wait.GetMonotonicTime() - startTime) / 2
+	client.observeTransit(roundTrip)
+	c.remote.mutex.Lock()
+	defer c.remote.mutex.Unlock()
+	c.remote.recordRoundTripLocked(roundTrip)
 	return conn, peer, nil
 }
 
@@ -188,6 +192,9 @@ func (c *clientConnection) closeLocked(err error, isFailure bool) {
 		c.remote.recordFailureLocked(err)
 	}
 	c.sender.close()
+	if c.socket != nil && len(c.calls) == 0 && !c.isUnconfirmed && errors.Is(err, errClientClosed) && !c.remote.client.options.Credentials.GetSelf().IsServer() {
+		c.socket.enableReset()
+	}
 	var calls []*Call
 	for callID := range c.calls {
 		calls = append(calls, c.takeCallLocked(callID, 0))

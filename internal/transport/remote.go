@@ -22,6 +22,8 @@ type Load struct {
 	PendingBytes     int
 	// Latency is a moving average over Interactive calls; zero if none has finished.
 	Latency time.Duration
+	// RoundTrip is near the lowest recent Call.TransitTime, so it excludes the server's disk; zero before the first dial has ended.
+	RoundTrip time.Duration
 	// UnresponsiveDuration is how long the server has owed a response and sent no byte. A cancelled call does not
 	// reset it, so it keeps growing for a paused server. It is zero if nothing is owed.
 	UnresponsiveDuration time.Duration
@@ -44,8 +46,8 @@ type remote struct {
 	mutex      sync.Mutex
 	connection *clientConnection // nil, or open
 	// retired holds the connections that take no more calls, until their last ones end.
-	retired []*clientConnection
-	latency time.Duration
+	retired            []*clientConnection
+	latency, roundTrip time.Duration
 	// address is the server's configured address when the last dial started.
 	address string
 	// Until retryTime, calls fail with failure, without a dial.
@@ -98,10 +100,17 @@ func smoothLatency(average, sample time.Duration) time.Duration {
 	return average + (sample-average)/latencySmoothing
 }
 
+// recordRoundTripLocked ignores a sample of 0, which is unknown.
+func (r *remote) recordRoundTripLocked(sample time.Duration) {
+	if sample != 0 {
+		r.roundTrip = min(sample, smoothLatency(r.roundTrip, sample))
+	}
+}
+
 func (r *remote) getLoad() Load {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	load := Load{Latency: r.latency, IsDown: r.failure != nil}
+	load := Load{Latency: r.latency, RoundTrip: r.roundTrip, IsDown: r.failure != nil}
 	if connection := r.connection; connection != nil {
 		load.PendingCallCount, load.PendingBytes = len(connection.calls), connection.pendingBytes
 		if load.IsConnected = connection.peer != nil; load.IsConnected {

@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
@@ -65,6 +67,8 @@ type Server struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	routes    atomic.Pointer[map[Method]*route] // replaced, never modified
+	// handshakeSlots has countHandshakeSlots units.
+	handshakeSlots *semaphore.Weighted
 
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
 
@@ -83,10 +87,11 @@ func NewServer(options ServerOptions) *Server {
 	options.StallTimeout = cmp.Or(options.StallTimeout, time.Minute)
 	options.IdleTimeout = cmp.Or(options.IdleTimeout, 10*time.Minute)
 	server := &Server{
-		meter:       meter{tap: options.Tap},
-		options:     options,
-		tlsConfig:   acceptRenewals(configureTLS(options.Credentials.NewServerTLSConfig())),
-		connections: make(map[*serverConnection]struct{}),
+		meter:          meter{tap: options.Tap},
+		options:        options,
+		tlsConfig:      acceptRenewals(configureTLS(options.Credentials.NewServerTLSConfig())),
+		handshakeSlots: semaphore.NewWeighted(int64(countHandshakeSlots())),
+		connections:    make(map[*serverConnection]struct{}),
 	}
 	server.routes.Store(&map[Method]*route{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())

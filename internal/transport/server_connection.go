@@ -86,7 +86,10 @@ func (c *serverConnection) serve() {
 	conn := tls.Server(c.socket, c.selectTLSConfig())
 	ctx, cancel := context.WithTimeout(c.ctx, c.server.options.StallTimeout)
 	defer cancel()
-	if conn.HandshakeContext(ctx) == nil && conn.ConnectionState().NegotiatedProtocol == renewalProtocolName {
+	c.socket.handshake = &handshakeSlot{ctx: ctx, server: c.server}
+	err := conn.HandshakeContext(ctx)
+	c.socket.handshake.release()
+	if c.socket.handshake = nil; err == nil && conn.ConnectionState().NegotiatedProtocol == renewalProtocolName {
 		c.server.serveRenewal(ctx, conn)
 		c.close()
 		return

@@ -38,6 +38,8 @@ type socket struct {
 	// beforeRead, if set, is called before each read from the kernel.
 	beforeRead func()
 	progress   progressReporter
+	// handshake is set during the handshake of an accepted connection.
+	handshake *handshakeSlot
 
 	batch recordBatch
 	// unsent holds what tryFlush could not write. It belongs to whoever runs the flush.
@@ -68,6 +70,13 @@ func findTCPConn(conn net.Conn) *net.TCPConn {
 			return tcpConn
 		}
 		conn = wrapper.NetConn()
+	}
+}
+
+// enableReset makes Close send one RST. An orderly close takes up to four packets and a minute in TIME_WAIT.
+func (s *socket) enableReset() {
+	if tcpConn := findTCPConn(s.Conn); tcpConn != nil {
+		_ = tcpConn.SetLinger(0) // After a failure the close is orderly.
 	}
 }
 
@@ -119,7 +128,13 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 	if s.beforeRead != nil {
 		s.beforeRead()
 	}
+	s.handshake.release()
 	size, err := s.Conn.Read(destination)
+	if err == nil {
+		if err = s.handshake.acquire(); err != nil {
+			size = 0
+		}
+	}
 	s.readCount.Add(1)
 	s.byteCount.Add(int64(size))
 	s.readTime.Store(int64(wait.GetMonotonicTime()))
@@ -131,6 +146,7 @@ func (s *socket) getReadTime() time.Duration { return time.Duration(s.readTime.L
 // Write sends records directly during the handshake. Afterwards it only collects them for flush.
 func (s *socket) Write(records []byte) (int, error) {
 	if !s.batch.isEnabled {
+		s.handshake.release()
 		return s.Conn.Write(records)
 	}
 	s.byteCount.Add(int64(len(records)))
