@@ -96,6 +96,16 @@ type StampedLookupResponse struct {
 	Version *Version
 }
 
+// RecordCopy is the audit record of the query with CallID.
+type RecordCopy struct {
+	_      struct{} `cbor:",toarray"`
+	Record AuditRecord
+	CallID CallID
+}
+
+// Validate refuses what the leader would refuse in Mutation.RecordReads.
+func (c *RecordCopy) Validate() error { return validateAuditRecords([]AuditRecord{c.Record}) }
+
 // BucketsRequest selects a page of the buckets that the caller has a grant for.
 type BucketsRequest struct {
 	StartAfter string
@@ -167,4 +177,10 @@ var (
 	BackupChunkEndpoint   = newEndpoint[uint64, BackupChunk](0x213, transport.Bulk)
 	PositionEndpoint      = newEndpoint[Empty, PositionSample](0x278, transport.Interactive)
 	ResultEndpoint        = newEndpoint[ResultReference, StoredResult](0x214, transport.Interactive)
+	// The next three need format 5. AwaitResultEndpoint waits briefly for a result that is not stored yet, so its absence proves nothing.
+	AwaitResultEndpoint = newEndpoint[ResultReference, StoredResult](0x216, transport.Interactive)
+	// BucketHintEndpoint tells whether the bucket exists in one voter's state, which may be old.
+	BucketHintEndpoint = newEndpoint[BucketReference, bool](0x217, transport.Interactive)
+	// RecordCopyEndpoint makes another voter store a copy of the audit record of a query.
+	RecordCopyEndpoint = transport.Endpoint[RecordCopy, Empty]{Method: 0x218, Priority: transport.Interactive}
 )

@@ -15,6 +15,8 @@ type PositionSample struct {
 	Applied Position `cbor:"1,keyasint"`
 	// Now is Applied plus a lower bound of the time since that command.
 	Now Position `cbor:"2,keyasint"`
+	// Ticket spares the client's next mutation a refusal.
+	Ticket Ticket `cbor:"3,keyasint,omitzero"`
 }
 
 // KeyHistory relates a current version to the earlier versions of its key. It is zero for a version from before format 5.

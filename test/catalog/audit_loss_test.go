@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
@@ -93,8 +95,10 @@ func TestConcurrentLookupsShareTheSyncsOfTheSpool(t *testing.T) {
 		const lookupCount, syncTime = 500, 10 * time.Millisecond
 		lab := cluster.NewLab(clustertest.LabOptions{Name: "reader"})
 		client := lab.OpenSession().Catalog
+		var personCount atomic.Int64
 		lookUp := func() {
-			_, err := client.Lookup(t.Context(), clustertest.Bucket, "key")
+			// With its own person, no lookup is a repetition.
+			_, err := client.Lookup(catalog.WithPerson(t.Context(), fmt.Sprint("person", personCount.Add(1))), clustertest.Bucket, "key")
 			assert.NoError(t, err)
 		}
 		time.Sleep(2 * time.Second) // Every voter serves by then.
@@ -113,5 +117,60 @@ func TestConcurrentLookupsShareTheSyncsOfTheSpool(t *testing.T) {
 		lookups.Wait()
 		time.Sleep(5 * time.Second)
 		require.Equal(t, 1+lookupCount, countReadRecords(t, cluster, lab))
+	})
+}
+
+func TestOnlyARepeatedLookupWaitsForNoSync(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		const syncTime = 50 * time.Millisecond
+		time.Sleep(2 * time.Second) // Every voter serves by then.
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, PathContains: "audit-spool", Delay: syncTime}, voters...)
+		lab := cluster.NewLab(clustertest.LabOptions{Name: "reader"})
+		client, otherClient := lab.OpenSession().Catalog, cluster.NewLab(clustertest.LabOptions{}).OpenSession().Catalog
+		waitsForSync := func(client *catalogclient.Client) bool {
+			defer time.Sleep(time.Second)
+			startTime := time.Now()
+			_, err := client.Lookup(t.Context(), clustertest.Bucket, "key")
+			require.NoError(t, err)
+			return time.Since(startTime) >= syncTime
+		}
+		assert.True(t, waitsForSync(client), "the first lookup")
+		assert.False(t, waitsForSync(client), "a repetition")
+		assert.True(t, waitsForSync(otherClient), "another lab")
+		putKey(t, cluster, "new")
+		assert.True(t, waitsForSync(client), "another version")
+		time.Sleep(time.Minute)
+		assert.True(t, waitsForSync(client), "a minute later")
+		_, err := client.Lookup(t.Context(), clustertest.Bucket, "key")
+		require.NoError(t, err)
+		cluster.Kill(voters[:4]...)
+		time.Sleep(10 * time.Second)
+		require.Equal(t, 5, countReadRecords(t, cluster, lab), "repetitions are recorded too")
+	})
+}
+
+func TestQueriesWithReadIndexHaveTheirRecordsOnAQuorum(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		time.Sleep(2 * time.Second) // Every voter serves by then.
+		version, err := cluster.Session.Catalog.Lookup(t.Context(), clustertest.Bucket, "key")
+		require.NoError(t, err)
+		lab := cluster.NewLab(clustertest.LabOptions{Name: "reader"})
+		// Only this voter is asked, and it loses its disk.
+		voter, connections := findFollower(t, cluster), lab.OpenSession().Transport
+		listing, err := catalog.ListEndpoint.CallWithBody(t.Context(), connections, voter, &catalog.ListRequest{Bucket: clustertest.Bucket}, []byte("call number1"))
+		require.NoError(t, err)
+		require.NotNil(t, listing.Value)
+		request := &catalog.LookupRequest{Bucket: clustertest.Bucket, Key: "key", Version: &version.ID}
+		lookup, err := catalog.LookupEndpoint.CallWithBody(t.Context(), connections, voter, request, []byte("call number2"))
+		require.NoError(t, err)
+		require.NotNil(t, lookup.Value)
+		cluster.CutPowerAndDropWrites(voters...)
+		cluster.Wipe(voter.String())
+		for _, other := range voters[:3] {
+			cluster.Wipe(other)
+		}
+		cluster.Start("all")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, 2, countReadRecords(t, cluster, lab))
 	})
 }

@@ -53,6 +53,13 @@ type Attempt struct {
 	NextTicket catalog.Ticket
 }
 
+// GetTicket returns a ticket that follows every mutation that has been admitted so far, and precedes all that arrive later.
+func (t *Table) GetTicket() catalog.Ticket {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return catalog.Ticket{LeadershipID: t.leadershipID, Sequence: t.sequence}
+}
+
 // StartAttempt takes a mutation that has passed validation and authorization. The caller must call Close.
 func (t *Table) StartAttempt(mutation *catalog.Mutation) *Attempt {
 	a := &Attempt{table: t, ticket: mutation.Ticket, accesses: listAccesses(mutation)}

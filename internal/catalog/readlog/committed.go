@@ -27,6 +27,11 @@ func newMatchKey(record *catalog.AuditRecord, id catalog.CallID) matchKey {
 	return matchKey(digest[:])
 }
 
+// hashDisclosure identifies what record discloses to whom. The seed is secret, so no caller can construct a collision.
+func hashDisclosure(record *catalog.AuditRecord) uint64 {
+	return maphash.Comparable(detailSeed, [...]string{record.Caller, string(record.Action), record.Bucket, record.Key, record.Detail})
+}
+
 type committedRecord struct {
 	time       catalog.Timestamp
 	detailHash uint64
@@ -38,12 +43,16 @@ var detailSeed = maphash.MakeSeed()
 type committedSet struct {
 	windowStart       time.Time
 	current, previous map[matchKey]committedRecord
+	// currentDisclosures and previousDisclosures map a hashDisclosure to the time of its last record.
+	currentDisclosures, previousDisclosures map[uint64]catalog.Timestamp
 }
 
 func (s *committedSet) addRecord(key matchKey, record *catalog.AuditRecord) {
 	if now := time.Now(); now.Sub(s.windowStart) >= matchWindow {
 		s.windowStart, s.current, s.previous = now, map[matchKey]committedRecord{}, s.current
+		s.currentDisclosures, s.previousDisclosures = map[uint64]catalog.Timestamp{}, s.currentDisclosures
 	}
+	s.currentDisclosures[hashDisclosure(record)] = record.Time
 	if key != (matchKey{}) {
 		s.current[key] = committedRecord{record.Time, maphash.String(detailSeed, record.Detail)}
 	}
@@ -55,6 +64,20 @@ func (s *committedSet) covers(key matchKey, entry *Entry) bool {
 	if !exists {
 		committed, exists = s.previous[key]
 	}
-	return exists && committed.time.ToTime().Sub(entry.Record.Time.ToTime()).Abs() <= matchWindow &&
+	return exists && isWithinWindow(committed.time, entry.Record.Time) &&
 		(entry.IsCopy || committed.detailHash == maphash.String(detailSeed, entry.Record.Detail))
+}
+
+// hasDisclosure reports whether a committed record differs from record only in its time, by at most matchWindow.
+func (s *committedSet) hasDisclosure(record *catalog.AuditRecord) bool {
+	hash := hashDisclosure(record)
+	lastTime, exists := s.currentDisclosures[hash]
+	if !exists {
+		lastTime, exists = s.previousDisclosures[hash]
+	}
+	return exists && isWithinWindow(lastTime, record.Time)
+}
+
+func isWithinWindow(a, b catalog.Timestamp) bool {
+	return a.ToTime().Sub(b.ToTime()).Abs() <= matchWindow
 }

@@ -3,6 +3,8 @@
 // A lookup needs no leader, so its record cannot be committed before the answer. Instead each voter of its quorum syncs the record
 // to its spool. The voter that disclosed the version then commits it. The others hold copies, which they drop when they apply that
 // commit, and otherwise commit themselves. The records of one request are matched by its catalog.CallID.
+//
+// A repetition discloses to a caller what a recently committed record already shows. It is committed too, but waits for no sync.
 package readlog
 
 import (
@@ -20,7 +22,7 @@ import (
 )
 
 const (
-	// commitDelay is how long a voter collects records before it commits them, and copyDelay how long it waits for another to do so.
+	// commitDelay is the longest that a voter collects records before it commits them, and copyDelay how long it waits for another to do so.
 	commitDelay = 250 * time.Millisecond
 	copyDelay   = 2 * time.Second
 	// batchSize bounds the time for which one batch delays other commands.
@@ -48,6 +50,8 @@ type pendingEntry struct {
 	dueAt time.Time
 	// isDone means that the catalog has committed the record, or will never accept it.
 	isDone bool
+	// isRepetition means that the entry needs no sync.
+	isRepetition bool
 	// safe is closed once the entry is synced or done. It is then set to nil.
 	safe chan struct{}
 }
@@ -82,11 +86,14 @@ type Log struct {
 	pendingByKey       map[matchKey][]*pendingEntry
 	lastSequence       uint64
 	committed          committedSet
+	// proposals holds, on the leader, the records that are being committed. Each channel is closed when that has ended.
+	proposals map[matchKey]chan struct{}
 }
 
 // Open loads the entries that an earlier process has left. The caller runs Run.
 func Open(options Options) *Log {
-	l := &Log{options: options, spoolSignal: make(chan struct{}, 1), commitSignal: make(chan struct{}, 1), pendingByKey: map[matchKey][]*pendingEntry{}}
+	l := &Log{options: options, spoolSignal: make(chan struct{}, 1), commitSignal: make(chan struct{}, 1), pendingByKey: map[matchKey][]*pendingEntry{},
+		proposals: map[matchKey]chan struct{}{}}
 	var loaded []*pendingEntry
 	l.spool, loaded = loadSpool(options.FS, options.Directory)
 	// The clock keeps the sequences of frames that a power loss has cut off from being used again.
@@ -105,10 +112,8 @@ func Open(options Options) *Log {
 // Add returns once entry is synced or committed. It also returns nil if the write fails, because voters with full disks must answer.
 func (l *Log) Add(ctx context.Context, entry Entry) error {
 	safe := make(chan struct{})
-	added := &pendingEntry{Entry: entry, key: newMatchKey(&entry.Record, entry.CallID), safe: safe}
-	if entry.IsCopy {
-		added.dueAt = time.Now().Add(copyDelay)
-	}
+	added := newPendingEntry(entry)
+	added.safe = safe
 	if err := l.appendUnlessCommitted(added); err != nil {
 		return err
 	}
@@ -118,6 +123,27 @@ func (l *Log) Add(ctx context.Context, entry Entry) error {
 	case <-ctx.Done():
 		return errcode.New(errcode.Unavailable, "the audit record is not stored yet: %w", ctx.Err())
 	}
+}
+
+// AddRepetition adds entry if a record of the last matchWindow, which is equal but for its time, is committed. It does not block.
+func (l *Log) AddRepetition(entry Entry) (isRepetition bool, err error) {
+	l.mutex.Lock()
+	isRepetition = l.committed.hasDisclosure(&entry.Record)
+	l.mutex.Unlock()
+	if !isRepetition {
+		return false, nil
+	}
+	added := newPendingEntry(entry)
+	added.isRepetition = true
+	return true, l.appendUnlessCommitted(added)
+}
+
+func newPendingEntry(entry Entry) *pendingEntry {
+	added := &pendingEntry{Entry: entry, key: newMatchKey(&entry.Record, entry.CallID)}
+	if entry.IsCopy {
+		added.dueAt = time.Now().Add(copyDelay)
+	}
+	return added
 }
 
 func (l *Log) appendUnlessCommitted(entry *pendingEntry) error {
@@ -136,9 +162,11 @@ func (l *Log) appendUnlessCommitted(entry *pendingEntry) error {
 
 func (l *Log) appendLocked(entry *pendingEntry) {
 	l.lastSequence++
-	entry.Sequence, l.unwritten = l.lastSequence, append(l.unwritten, entry)
-	l.queueLocked(entry)
-	wait.SendSignal(l.spoolSignal)
+	entry.Sequence = l.lastSequence
+	if l.queueLocked(entry); !entry.isRepetition || !entry.IsCopy {
+		l.unwritten = append(l.unwritten, entry)
+		wait.SendSignal(l.spoolSignal)
+	}
 }
 
 func (l *Log) queueLocked(entry *pendingEntry) {
@@ -160,8 +188,10 @@ func (l *Log) finishLocked(entries []*pendingEntry) {
 		}
 	}
 	for len(l.pending) > 0 && l.pending[0].isDone {
+		if first := l.pending[0]; !first.isRepetition || !first.IsCopy || len(l.pending) == 1 {
+			wait.SendSignal(l.spoolSignal)
+		}
 		l.pending[0], l.pending = nil, l.pending[1:]
-		wait.SendSignal(l.spoolSignal)
 	}
 }
 
@@ -174,21 +204,49 @@ func (l *Log) ObserveCommit(record *catalog.AuditRecord, id catalog.CallID) {
 	l.finishLocked(slices.DeleteFunc(slices.Clone(l.pendingByKey[key]), func(entry *pendingEntry) bool { return !l.committed.covers(key, &entry.Entry) }))
 }
 
-// RemoveCommitted returns a batch without the records that this voter has recently seen committed. ids may be shorter than records.
-func (l *Log) RemoveCommitted(records []catalog.AuditRecord, ids []catalog.CallID) (newRecords []catalog.AuditRecord, newIDs []catalog.CallID) {
+// StartProposal returns a batch without the records that this voter has recently seen committed. It first waits for the proposals
+// that have one of the records. ids may be shorter than records. The caller must call finish when its proposal has ended.
+func (l *Log) StartProposal(ctx context.Context, records []catalog.AuditRecord, ids []catalog.CallID) (
+	newRecords []catalog.AuditRecord, newIDs []catalog.CallID, finish func(), err error,
+) {
+	ids, keys := append(slices.Clone(ids), make([]catalog.CallID, len(records)-len(ids))...), make([]matchKey, len(records))
+	for index := range records {
+		keys[index] = newMatchKey(&records[index], ids[index])
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	newRecords = make([]catalog.AuditRecord, 0, len(records))
-	for index, record := range records {
-		entry := Entry{Record: record}
-		if index < len(ids) {
-			entry.CallID = ids[index]
+	for {
+		index := slices.IndexFunc(keys, func(key matchKey) bool { return l.proposals[key] != nil })
+		if index < 0 {
+			break
 		}
-		if !l.committed.covers(newMatchKey(&record, entry.CallID), &entry) {
-			newRecords, newIDs = append(newRecords, record), append(newIDs, entry.CallID)
+		earlier := l.proposals[keys[index]]
+		l.mutex.Unlock()
+		select {
+		case <-earlier:
+		case <-ctx.Done():
+		}
+		if l.mutex.Lock(); ctx.Err() != nil {
+			return nil, nil, nil, ctx.Err()
 		}
 	}
-	return newRecords, newIDs
+	newRecords, done := make([]catalog.AuditRecord, 0, len(records)), make(chan struct{})
+	for index, key := range keys {
+		if !l.committed.covers(key, &Entry{Record: records[index]}) {
+			newRecords, newIDs = append(newRecords, records[index]), append(newIDs, ids[index])
+		}
+		if key != (matchKey{}) {
+			l.proposals[key] = done
+		}
+	}
+	return newRecords, newIDs, func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		for _, key := range keys {
+			delete(l.proposals, key)
+		}
+		close(done)
+	}, nil
 }
 
 // Run writes the spool and commits the entries until ctx ends. It then tries to commit all that remain.
@@ -201,7 +259,9 @@ func (l *Log) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		select {
 		case <-l.commitSignal:
-			if wait.Sleep(ctx, commitDelay) == nil && l.commitEntries(ctx, time.Now()) > 0 {
+			// All voters commit at the same instants, so that their batches share the syncs of the catalog's log.
+			delay := commitDelay - time.Duration(time.Now().UnixNano())%commitDelay
+			if wait.Sleep(ctx, delay) == nil && l.commitEntries(ctx, time.Now()) > 0 {
 				wait.SendSignal(l.commitSignal)
 			}
 		case <-ctx.Done():

@@ -103,9 +103,9 @@ func (s *spool) switchFiles() {
 	slices.Reverse(s.names[:])
 }
 
-// writeFrame syncs only a frame with entries. After a failure, the next frame takes the same offset.
+// writeFrame syncs only a frame with an entry that is no repetition. After a failure, the next frame takes the same offset.
 func (s *spool) writeFrame(frame *spoolFrame) error {
-	if len(frame.Entries) == 0 && frame.DoneSequence == s.doneSequence {
+	if len(frame.Entries) == 0 && (frame.DoneSequence == s.doneSequence || s.doneSequence >= max(s.files[0].lastSequence, s.files[1].lastSequence)) {
 		return nil
 	}
 	if s.files[0].endOffset >= minSwitchOffset && s.files[1].lastSequence <= frame.DoneSequence {
@@ -127,6 +127,8 @@ func (s *spool) writeFrame(frame *spoolFrame) error {
 	}
 	if len(frame.Entries) > 0 {
 		file.lastSequence = frame.Entries[len(frame.Entries)-1].Sequence
+	}
+	if slices.ContainsFunc(frame.Entries, func(entry *pendingEntry) bool { return !entry.isRepetition }) {
 		if err := file.handle.SyncData(); err != nil {
 			return err
 		}

@@ -84,10 +84,10 @@ func (s *Service) auditRequest(ctx context.Context, peer *identity.Peer, request
 	case code == errcode.Permission || code == errcode.WriteOnce:
 		s.recordDenial(ctx, peer, access)
 	case code == errcode.OK && access.Action == catalog.AuditList:
-		return s.addReadRecord(ctx, newAuditRecord(peer, access, ""), false)
+		return s.addReadRecord(ctx, newAuditRecord(peer, access, ""), queryRead)
 	case code == errcode.OK && peer.CanRead(access.Bucket) && hasPartOfOtherLab(value, peer.Name):
 		access.Action = catalog.AuditRead
-		return s.addReadRecord(ctx, newAuditRecord(peer, access, "parts"), false)
+		return s.addReadRecord(ctx, newAuditRecord(peer, access, "parts"), partsRead)
 	}
 	return nil
 }
@@ -120,7 +120,7 @@ func (s *Service) recordDenial(ctx context.Context, peer *identity.Peer, access 
 		detail += " limit_reached"
 	}
 	access.Action = catalog.AuditDenied
-	_ = s.addReadRecord(ctx, newAuditRecord(peer, access, detail), false) // The request fails in any case.
+	_ = s.addReadRecord(ctx, newAuditRecord(peer, access, detail), localRead) // The request fails in any case.
 }
 
 // newAuditRecord cuts the names, because the leader refuses a batch with a longer one.

@@ -55,7 +55,7 @@ func (s *Service) handleStartBackup(ctx context.Context, peer *identity.Peer, re
 	// The two records make the deletes that the snapshot lacks leave marks. A catalog that takes no write must still give a backup.
 	isRecorded := s.commitBackupRecords(record)
 	if !isRecorded {
-		if err := s.addReadRecord(ctx, record, false); err != nil {
+		if err := s.addReadRecord(ctx, record, localRead); err != nil {
 			return nil, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/fairqueue"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -18,7 +19,7 @@ var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the
 func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
 	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
-		value, err := handler(ctx, peer, request)
+		value, err := handler(withLab(ctx, peer), peer, request)
 		if auditErr := s.auditRequest(ctx, peer, request, value, err); auditErr != nil {
 			return nil, auditErr
 		}
@@ -69,11 +70,21 @@ func registerQuery[Request, Value any](s *Service, endpoint transport.Endpoint[R
 	})
 }
 
-func readLinearizable[Value any](ctx context.Context, s *Service, query func(*queries.View) (*Value, error)) (value *Value, err error) {
+func readLinearizable[Value any](ctx context.Context, s *Service, query func(*queries.View) (*Value, error)) (*Value, error) {
+	return readInQueue(ctx, s, s.admission.queries, query)
+}
+
+// readInQueue is a linearizable read that takes a slot of queue while it reads the database.
+func readInQueue[Value any](ctx context.Context, s *Service, queue *fairqueue.Queue, query func(*queries.View) (*Value, error)) (value *Value, err error) {
 	if err := s.checkServing(); err != nil {
 		return nil, err
 	}
-	err = s.host.ReadLinearizable(ctx, func(reader pebble.Reader) (err error) {
+	err = s.host.ReadLinearizable(ctx, func(reader pebble.Reader) error {
+		release, err := admitRequest(ctx, queue)
+		if err != nil {
+			return err
+		}
+		defer release()
 		value, err = queries.Read(reader, func(view *queries.View) (*Value, error) {
 			defer func() { s.requestCompaction(view.SparseRange) }()
 			return query(view)

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -15,6 +17,9 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.MapEndpoint, s.handleMap)
 	registerHandler(s, catalog.MutateEndpoint, s.handleMutation)
 	registerHandler(s, catalog.ResultEndpoint, s.handleResult)
+	registerHandler(s, catalog.AwaitResultEndpoint, s.handleAwaitResult)
+	registerHandler(s, catalog.BucketHintEndpoint, s.handleBucketHint)
+	catalog.RecordCopyEndpoint.Handle(s.options.Server, s.handleRecordCopy)
 	registerHandler(s, catalog.PositionEndpoint, s.handlePosition)
 	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
@@ -47,6 +52,21 @@ func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalo
 		response.Map = clusterMap
 	}
 	return response, nil
+}
+
+// handleBucketHint answers false to a caller without a grant, whose next query then has the refusal.
+func (s *Service) handleBucketHint(_ context.Context, peer *identity.Peer, request *catalog.BucketReference) (exists *bool, err error) {
+	if err := s.checkServing(); err != nil {
+		return nil, err
+	}
+	err = s.host.ReadLocal(func(reader pebble.Reader) (err error) {
+		exists, err = queries.Read(reader, func(view *queries.View) (*bool, error) {
+			_, err := view.GetBucket(request.Name)
+			return new(err == nil && hasAnyGrant(peer, request.Name)), nil
+		})
+		return err
+	})
+	return exists, err
 }
 
 func (s *Service) registerBucketQueries() {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -12,20 +14,21 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.Version, error) {
 	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
 		return nil, err
 	}
-	version, err := readLinearizable(ctx, s, func(view *queries.View) (*catalog.Version, error) {
+	version, err := readInQueue(ctx, s, s.admission.lookups, func(view *queries.View) (*catalog.Version, error) {
 		version, err := view.LookupVersion(request)
 		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err, version.CheckReadableBy(request.Purpose))
 	})
 	if err != nil {
 		return nil, err
 	}
-	return version, s.recordLookup(ctx, peer, request, version, false)
+	return version, s.recordLookup(ctx, peer, request, version, queryRead)
 }
 
 func (s *Service) registerPartPages() {
@@ -45,8 +48,34 @@ func (s *Service) registerRecentReplacement() {
 		})
 }
 
+// After a lookup on a read loop has needed a sync, or has taken slowLookupTime, the next offloadedLookupCount lookups get goroutines.
+const (
+	slowLookupTime       = 300 * time.Microsecond
+	offloadedLookupCount = 16
+)
+
+// registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
 func (s *Service) registerStampedLookup() {
-	s.options.Server.Handle(catalog.StampedLookupEndpoint.Method, newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup))
+	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
+	// With this context, a lookup fails without an effect instead of waiting for an unapplied write, its admission or a sync.
+	expired, cancel := context.WithCancel(context.Background())
+	cancel()
+	var offloadCount atomic.Int64
+	inline := func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		if offloadCount.Add(-1) >= 0 {
+			return transport.Response{}, transport.ErrWouldBlock
+		}
+		startTime := time.Now()
+		response, err := handler(expired, request)
+		if err != nil || time.Since(startTime) > slowLookupTime {
+			offloadCount.Store(offloadedLookupCount)
+		}
+		if err != nil {
+			err = transport.ErrWouldBlock
+		}
+		return response, err
+	}
+	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handler})
 }
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
@@ -59,7 +88,12 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	}
 	lookup := &catalog.LookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
 	var response *catalog.StampedLookupResponse
-	stamp, err := s.host.ReadStamped(ctx, commands.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) (err error) {
+	stamp, err := s.host.ReadStamped(ctx, commands.ListLookupConflictKeys(request.Bucket, request.Key), func(reader pebble.Reader) error {
+		release, err := s.admission.admitLeaderlessLookup(ctx, peer)
+		if err != nil {
+			return err
+		}
+		defer release()
 		response, err = queries.Read(reader, func(view *queries.View) (*catalog.StampedLookupResponse, error) {
 			return s.answerStampedLookup(view, lookup)
 		})
@@ -69,11 +103,12 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 		return nil, err
 	}
 	response.Stamp = stamp
-	if response.Version != nil {
-		err = s.recordLookup(ctx, peer, lookup, response.Version, !request.IncludesVersion)
-	}
+	version, kind := response.Version, versionRead
 	if !request.IncludesVersion {
-		response.Version = nil
+		response.Version, kind = nil, digestRead
+	}
+	if version != nil {
+		err = s.recordLookup(ctx, peer, lookup, version, kind)
 	}
 	return response, err
 }
@@ -91,7 +126,7 @@ func (s *Service) answerStampedLookup(view *queries.View, request *catalog.Looku
 }
 
 // recordLookup audits the disclosure of a version. Without its segments no share can be requested.
-func (s *Service) recordLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest, version *catalog.Version, isCopy bool) error {
+func (s *Service) recordLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest, version *catalog.Version, kind readKind) error {
 	if version.IsDeleteMarker {
 		return nil
 	}
@@ -99,5 +134,5 @@ func (s *Service) recordLookup(ctx context.Context, peer *identity.Peer, request
 	if request.Purpose.GetKind() == catalog.LookupForMetadata {
 		detail += " metadata"
 	}
-	return s.addReadRecord(ctx, newAuditRecord(peer, describeAccess(request), detail), isCopy)
+	return s.addReadRecord(ctx, newAuditRecord(peer, describeAccess(request), detail), kind)
 }

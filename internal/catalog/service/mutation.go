@@ -120,11 +120,29 @@ func (s *Service) proposeRequest(ctx context.Context, command *commands.Command)
 	return result, nil
 }
 
-// resultWaitTimeout is how long a voter waits for the leader's commit to reach it before it uses ReadIndex.
-const resultWaitTimeout = 100 * time.Millisecond
+const (
+	// resultWaitTimeout is how long a voter waits for the leader's commit to reach it before it uses ReadIndex.
+	resultWaitTimeout = 100 * time.Millisecond
+	// earlyResultWaitTimeout is how long it waits for a mutation that the client has sent at the same time.
+	earlyResultWaitTimeout = 500 * time.Millisecond
+)
 
 // handleResult confirms the leader's reply to a mutation. An applied result is committed, so only its absence needs ReadIndex.
 func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, reference *catalog.ResultReference) (*catalog.StoredResult, error) {
+	if stored, err := s.waitForResult(ctx, peer, reference, resultWaitTimeout); err != nil || stored.Result != nil {
+		return stored, err
+	}
+	return readLinearizable(ctx, s, func(view *queries.View) (*catalog.StoredResult, error) {
+		return view.GetResult(peer.Name, reference), nil
+	})
+}
+
+func (s *Service) handleAwaitResult(ctx context.Context, peer *identity.Peer, reference *catalog.ResultReference) (*catalog.StoredResult, error) {
+	return s.waitForResult(ctx, peer, reference, earlyResultWaitTimeout)
+}
+
+// waitForResult returns the result in this voter's own state, which is absent after timeout.
+func (s *Service) waitForResult(ctx context.Context, peer *identity.Peer, reference *catalog.ResultReference, timeout time.Duration) (*catalog.StoredResult, error) {
 	if peer.IsServer() || reference.Descriptor != nil && reference.Descriptor.Writer != peer.Name {
 		return nil, errcode.New(errcode.Permission, "%s may ask only for the results of its own mutations as a client", peer.GetSubject())
 	}
@@ -134,7 +152,7 @@ func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, referen
 	getResult := func(view *queries.View) (*catalog.StoredResult, error) {
 		return view.GetResult(peer.Name, reference), nil
 	}
-	waitContext, cancel := context.WithTimeout(ctx, resultWaitTimeout)
+	waitContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for {
 		var stored *catalog.StoredResult
@@ -149,7 +167,7 @@ func (s *Service) handleResult(ctx context.Context, peer *identity.Peer, referen
 		select {
 		case <-changed:
 		case <-waitContext.Done():
-			return readLinearizable(ctx, s, getResult)
+			return stored, nil
 		}
 	}
 }

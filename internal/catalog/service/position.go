@@ -48,5 +48,5 @@ func (s *Service) handlePosition(_ context.Context, peer *identity.Peer, request
 		return nil, errNotServing
 	}
 	applied := catalog.Position(s.clock.applied.Load())
-	return &catalog.PositionSample{Applied: applied, Now: max(applied, s.clock.readPosition())}, nil
+	return &catalog.PositionSample{Applied: applied, Now: max(applied, s.clock.readPosition()), Ticket: s.ordering.GetTicket()}, nil
 }

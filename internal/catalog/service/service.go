@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
@@ -54,13 +53,12 @@ type Options struct {
 
 // Service is one server's part of the catalog.
 type Service struct {
-	options Options
-	host    *consensus.Host
-	machine *state.Machine
-	reads   *readlog.Log
-	denials denialLimiter
-	// readCommits admits one Mutation.RecordReads at a time.
-	readCommits       *semaphore.Weighted
+	options           Options
+	host              *consensus.Host
+	machine           *state.Machine
+	reads             *readlog.Log
+	denials           denialLimiter
+	admission         admission
 	backups           backupSessions
 	ordering          ordering.Table
 	clock             positionClock
@@ -81,7 +79,7 @@ type Service struct {
 func New(options Options) (*Service, error) {
 	options.Logger, options.FS = cmp.Or(options.Logger, slog.Default()), cmp.Or(options.FS, vfs.Default)
 	s := &Service{
-		options: options, readCommits: semaphore.NewWeighted(1),
+		options: options, admission: newAdmission(),
 		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *queries.KeyRange, 1),
 	}
 	s.reads = s.openReadLog()
@@ -175,10 +173,14 @@ func (s *Service) proposeCommandIf(ctx context.Context, command *commands.Comman
 			return nil, err
 		}
 	}
+	release, err := admitRequest(ctx, s.admission.mutations)
+	if err != nil {
+		return nil, err
+	}
 	command.Time, command.Position = getWallTime(), s.getCommandPosition()
 	proposalTime := time.Now()
 	result, err := s.host.ProposeIf(ctx, codec.Marshal(command), admit)
-	if err == nil {
+	if release(); err == nil {
 		err = s.confirmCommit(ctx, command, proposalTime)
 	}
 	if err != nil {

@@ -1,0 +1,117 @@
+// Package fairqueue admits a bounded number of requests at a time. The others wait in one queue per caller, and the callers take
+// turns, so a caller's backlog delays only itself. A request that would wait too long is refused at once.
+package fairqueue
+
+import (
+	"container/list"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// holdTimeSmoothing is the reciprocal of the weight of a new sample in Queue.meanHoldTime.
+const holdTimeSmoothing = 32
+
+// Queue is safe for concurrent use.
+type Queue struct {
+	name      string
+	slotCount int
+
+	mutex                  sync.Mutex
+	heldCount, waiterCount int
+	// meanHoldTime is the moving average of the time between an admission and its release.
+	meanHoldTime time.Duration
+	// turns holds the *callerQueue of each caller that has waiters, the next one first.
+	turns   list.List
+	callers map[string]*callerQueue
+}
+
+type callerQueue struct {
+	caller string
+	turn   *list.Element
+	// waiters holds a *waiter for each request, the oldest first.
+	waiters list.List
+}
+
+type waiter struct {
+	admitted   chan struct{}
+	isAdmitted bool
+}
+
+// New returns a Queue that admits slotCount requests at a time. name is the plural noun for them in errors.
+func New(name string, slotCount int) *Queue {
+	return &Queue{name: name, slotCount: slotCount, callers: map[string]*callerQueue{}}
+}
+
+// Acquire waits for a slot, which the caller must release. It fails with errcode.ErrOverloaded when maxWait has passed or ctx
+// has ended, and at once if the measured hold time predicts a longer wait.
+func (q *Queue) Acquire(ctx context.Context, caller string, maxWait time.Duration) (release func(), err error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.heldCount < q.slotCount {
+		q.heldCount++
+	} else if ctx.Err() != nil || q.estimateWaitLocked(caller) > maxWait || !q.waitForTurnLocked(ctx, caller, maxWait) {
+		return nil, errcode.New(errcode.Overloaded, "the catalog is overloaded: %d %s wait; retry later", q.waiterCount, q.name)
+	}
+	startTime := time.Now()
+	return func() { q.releaseSlot(time.Since(startTime)) }, nil
+}
+
+// estimateWaitLocked returns an upper estimate of the wait of a new request of caller.
+func (q *Queue) estimateWaitLocked(caller string) time.Duration {
+	roundCount := 1
+	if own := q.callers[caller]; own != nil {
+		roundCount += own.waiters.Len()
+	}
+	return time.Duration(min(q.waiterCount, roundCount*len(q.callers))) * q.meanHoldTime / time.Duration(q.slotCount)
+}
+
+// waitForTurnLocked unlocks the mutex meanwhile, and reports whether the request got a slot.
+func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, maxWait time.Duration) bool {
+	own := q.callers[caller]
+	if own == nil {
+		own = &callerQueue{caller: caller}
+		own.turn, q.callers[caller] = q.turns.PushBack(own), own
+	}
+	request := &waiter{admitted: make(chan struct{})}
+	element := own.waiters.PushBack(request)
+	q.waiterCount++
+	q.mutex.Unlock()
+	select {
+	case <-request.admitted:
+	case <-time.After(maxWait):
+	case <-ctx.Done():
+	}
+	if q.mutex.Lock(); !request.isAdmitted {
+		q.removeWaiterLocked(own, element)
+	}
+	return request.isAdmitted
+}
+
+func (q *Queue) removeWaiterLocked(own *callerQueue, element *list.Element) *waiter {
+	q.waiterCount--
+	request := own.waiters.Remove(element).(*waiter)
+	if own.waiters.Len() == 0 {
+		q.turns.Remove(own.turn)
+		delete(q.callers, own.caller)
+	}
+	return request
+}
+
+// releaseSlot passes the slot to the oldest request of the next caller.
+func (q *Queue) releaseSlot(holdTime time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.meanHoldTime += (holdTime - q.meanHoldTime) / holdTimeSmoothing
+	if q.waiterCount == 0 {
+		q.heldCount--
+		return
+	}
+	next := q.turns.Front().Value.(*callerQueue)
+	q.turns.MoveToBack(next.turn)
+	request := q.removeWaiterLocked(next, next.waiters.Front())
+	request.isAdmitted = true
+	close(request.admitted)
+}
