@@ -50,6 +50,7 @@ type Client struct {
 	uploader   *upload.Uploader
 	downloader *download.Downloader
 	versions   *download.VersionCache
+	dialer     *download.EarlyDialer
 	// catalogAdmission admits the catalog requests that start an operation.
 	catalogAdmission transfer.Admission
 	// knownBuckets holds the names of buckets that existed when last written to.
@@ -98,6 +99,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	return &Client{
 		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader, connections, source),
 		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
+		dialer:           download.NewEarlyDialer(connections, settings.Zone),
 		writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions,
 	}, nil
 }

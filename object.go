@@ -101,7 +101,7 @@ func (c *Client) pinVersion(
 	if options.MetadataOnly {
 		request.Purpose = catalog.LookupForMetadata
 	}
-	record, err := c.lookUpVersion(ctx, request)
+	record, err := c.lookUpVersion(c.dialer.StartDials(ctx, bucket, key), request)
 	if err != nil {
 		if !errcode.IsRetryable(err) && ctx.Err() == nil {
 			c.versions.Remove(bucket, key)

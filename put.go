@@ -100,11 +100,12 @@ func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
 		c.cluster.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
 		return err
 	}
+	c.cluster.Catalog.PrepareMutation()
+	c.cluster.DialPlacement(c.cluster.GuessPlacement(bucket, key), c.cluster.Credentials.GetConfig().Shape.GetAllShares())
 	if _, isKnown := c.knownBuckets.Load(bucket); isKnown {
 		return nil
 	}
-	c.cluster.Catalog.PrefetchMap()
-	if _, err := c.StatBucket(ctx, bucket); err != nil {
+	if err := runCatalog(ctx, c, c.cluster.Catalog.CheckBucketExists, bucket); err != nil {
 		return err
 	}
 	c.knownBuckets.Store(bucket, nil)

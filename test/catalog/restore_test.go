@@ -122,26 +122,31 @@ func listSlots(group string, count int) (targets []string) {
 	return targets
 }
 
-// putObjectInGroup overwrites key until its shares are in group.
-func (f *fixture) putObjectInGroup(key string, group topology.GroupID) {
+// putObjectInGroup writes new keys until one has its shares in group, and deletes the others.
+func (f *fixture) putObjectInGroup(group topology.GroupID) (key string) {
 	f.waitUntil("the key is in the group", func() bool {
+		if key != "" {
+			f.deleteObject(key)
+		}
+		key += "k"
 		f.putObjects(key)
 		return len(f.listLiveSegments()[group]) > 0
 	})
 	f.WaitUntilHealthy()
 	f.waitUntilOnlyLiveSharesRemain()
+	return key
 }
 
 func TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups(t *testing.T) {
 	runWithFixture(t, 6, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
-		f.putObjectInGroup("key", 0)
+		key := f.putObjectInGroup(0)
 		file := f.writeBackup()
 		f.Stop(listSlots("g00", 7)...)
 		require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 0, topology.GroupDraining))
 		f.waitUntil("the running servers of g00 are empty", func() bool { return f.countHeldShares(listSlots("g00", 15)[7:]...) == 0 })
 		f.restoreBackup(file, slices.Concat([]string{"g01"}, listSlots("g05", 7))...)
 		f.waitUntil("the key is readable", func() bool {
-			_, err := clienttest.ReadData(f.Context(), f.client, "key")
+			_, err := clienttest.ReadData(f.Context(), f.client, key)
 			return err == nil
 		})
 		f.WaitUntilHealthy()
@@ -152,7 +157,7 @@ func TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups(t *testing.T) {
 func TestDrainAfterRestoreEndsWithTheRelease(t *testing.T) {
 	runWithFixture(t, 6, topology.Timing{SweepInterval: 6 * time.Hour}, func(t *testing.T, f *fixture) {
 		file := f.writeBackup()
-		f.putObjectInGroup("key", 0)
+		f.putObjectInGroup(0)
 		f.restoreBackup(file)
 		f.WaitUntilHealthy()
 		require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), 0, topology.GroupDraining))

@@ -29,6 +29,8 @@ const (
 	suspectTimeout = 100 * time.Millisecond
 	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
 	fallbackServerCount = 4
+	// leaderCheckInterval is the number of rounds in which a call asks the other voters once, while the leader is overloaded.
+	leaderCheckInterval = 4
 	// searchRoundCount is the number of failed rounds, longer than an election, after which a call stops
 	// accepting the old voters' word that the map is current. They may have missed a restore.
 	searchRoundCount = 12
@@ -215,8 +217,12 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		} else if result.isAnswer() {
 			return true, result.err
 		}
-		if leader := c.client.leader.Load(); leader != nil && *leader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
-			c.client.leader.CompareAndSwap(leader, nil)
+		if leader := c.client.leader.Load(); leader != nil && *leader == result.server {
+			if errcode.GetCode(result.err) != errcode.Overloaded {
+				c.client.leader.CompareAndSwap(leader, nil)
+			} else if c.route == toLeader && c.roundCount%leaderCheckInterval != leaderCheckInterval-1 {
+				c.candidates = nil // The other voters would only name the same leader.
+			}
 		}
 		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) {
 			c.blockedErr = result.err
@@ -283,14 +289,19 @@ func (c *call[Request, Value]) addAnswer(result attemptResult[Value]) (isFinal b
 }
 
 func (c *call[Request, Value]) observeLeader(leader *topology.ServerID) {
-	if leader == nil || !slices.Contains(c.client.getVoters(), *leader) {
-		return
-	}
-	c.client.leader.Store(leader)
-	if c.route == toLeader && slices.Contains(c.pending, *leader) {
+	if c.client.storeLeader(leader) && c.route == toLeader && slices.Contains(c.pending, *leader) {
 		// The other voters would only name the same leader.
 		c.candidates = c.candidates[:0]
 	}
+}
+
+// storeLeader keeps the hint in a reply, and reports whether it names a voter.
+func (c *Client) storeLeader(leader *topology.ServerID) bool {
+	isVoter := leader != nil && slices.Contains(c.getVoters(), *leader)
+	if known := c.leader.Load(); isVoter && (known == nil || *known != *leader) {
+		c.leader.Store(leader)
+	}
+	return isVoter
 }
 
 func (c *call[Request, Value]) finishAttempt(result attemptResult[Value]) {
@@ -348,9 +359,11 @@ func (c *Client) isSuspect(voter topology.ServerID, load transport.Load) bool {
 }
 
 func (c *Client) listCandidates(route route) []topology.ServerID {
-	candidates := c.listVoters()
-	if route != toLeader {
-		candidates = c.moveLeaderToEnd(candidates)
+	var candidates []topology.ServerID
+	if route == toAnyVoter {
+		candidates = c.moveLeaderToEnd(c.listVoters())
+	} else {
+		candidates = c.listVotersNearestFirst()
 	}
 	if route == toAnyServer {
 		// One of them changes each second, so that an outage does not connect every server to every other.

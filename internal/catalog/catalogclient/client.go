@@ -21,6 +21,8 @@ type Client struct {
 	lineage     *lineage.Tracker
 	// voterOffset rotates the order of preference, so that clients spread over the voters.
 	voterOffset int
+	// zone is where the client runs, or negative.
+	zone int
 
 	// leader is the last hint of any voter.
 	leader          atomic.Pointer[topology.ServerID]
@@ -38,6 +40,9 @@ type Client struct {
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
 	ticket  catalog.Ticket
+	// ticketTime is when a ticket last arrived or was requested. ticketFetch is closed when that request ends, and is nil if there is none.
+	ticketTime  time.Time
+	ticketFetch chan struct{}
 	// mapCatalogID names the catalog whose voters confirmed clusterMap. It is 0 if the cluster had no lineage.
 	mapCatalogID uint64
 	// certificateEpoch is the last epoch in which the process looked for its renewal. certificateCheck is closed when the
@@ -57,7 +62,13 @@ type Client struct {
 
 // NewClient returns a client that sends its requests through transportClient. It does no I/O.
 func NewClient(transportClient *transport.Client, credentials *identity.Credentials) *Client {
+	return NewClientInZone(transportClient, credentials, -1)
+}
+
+// NewClientInZone is NewClient for a process that runs in zone, which is negative if that is unknown.
+func NewClientInZone(transportClient *transport.Client, credentials *identity.Credentials, zone int) *Client {
 	return &Client{
+		zone:      zone,
 		transport: transportClient, credentials: credentials, lineage: lineage.NewTracker(credentials),
 		voterOffset: rand.IntN(1 << 20), createdAt: time.Now(),
 	}

@@ -1,6 +1,7 @@
 package catalogclient
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -72,8 +73,8 @@ func (c *Client) findNearestVoter(excluded []topology.ServerID) (nearest []topol
 	minLatency := time.Duration(math.MaxInt64)
 	for _, voter := range c.getVoters() {
 		load := c.transport.GetLoad(voter)
-		if load.Latency > 0 && load.Latency < minLatency && !load.IsDown && load.UnresponsiveDuration <= suspectTimeout && !slices.Contains(excluded, voter) {
-			nearest, minLatency = []topology.ServerID{voter}, load.Latency
+		if latency := cmp.Or(load.Latency, load.RoundTrip); latency > 0 && latency < minLatency && !load.IsDown && load.UnresponsiveDuration <= suspectTimeout && !slices.Contains(excluded, voter) {
+			nearest, minLatency = []topology.ServerID{voter}, latency
 		}
 	}
 	return nearest

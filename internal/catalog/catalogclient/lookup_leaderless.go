@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -16,12 +17,12 @@ const (
 	// minLookupHedgeDelay is added to twice the voters' latency to give the time after which a
 	// leaderless lookup asks the remaining voters.
 	minLookupHedgeDelay = 5 * time.Millisecond
-	// nearbyLatency separates the voters in the client's own site from the others.
-	nearbyLatency = 7 * time.Millisecond
 	// spareVoterCount is the number of slow or lying voters that delay no lookup.
 	spareVoterCount = 2
-	// leaderlessTimeout is the time after which a lookup falls back to ReadIndex.
+	// A lookup falls back to ReadIndex once it has had no answer for leaderlessTimeout, or for twice the time of its first answer.
+	// Before that answer it waits up to maxDialWait for its connections, which the fallback would need too.
 	leaderlessTimeout = 500 * time.Millisecond
+	maxDialWait       = 2 * time.Second
 	// refusalLifetime is how long a versionRefusal makes its voter a suspect.
 	refusalLifetime = time.Second
 )
@@ -43,8 +44,10 @@ type leaderlessLookup struct {
 	done         chan *transport.Call
 	pendingCount int
 	// replyCount counts the answers and refusals of voters that were reached.
-	replyCount int
-	answers    quorum.ReadQuorum[lookupOutcome]
+	replyCount, answerCount int
+	// observePlacement is that of WithPlacementObserver, until it has been called.
+	observePlacement func(topology.PlacementID)
+	answers          quorum.ReadQuorum[lookupOutcome]
 	// decision is the quorum's answer once agreeingVoters is not empty.
 	decision       lookupOutcome
 	agreeingVoters []topology.ServerID
@@ -60,27 +63,49 @@ const (
 	versionTag
 )
 
+type placementObserverKey struct{}
+
+// WithPlacementObserver returns a context whose lookups pass the placement in their first answer to observe, which must not
+// block. No quorum has confirmed that placement.
+func WithPlacementObserver(ctx context.Context, observe func(topology.PlacementID)) context.Context {
+	return context.WithValue(ctx, placementObserverKey{}, observe)
+}
+
+// countLookupVoters returns the number of voters that a lookup asks at first.
+func countLookupVoters(voterCount int) int {
+	return min(quorum.GetSize(voterCount)+spareVoterCount, voterCount)
+}
+
 // run returns the linearizable answer, with a version if its code is OK. Without a decision the caller must fall back to ReadIndex.
 func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
-	ctx, cancel := context.WithTimeout(ctx, leaderlessTimeout)
-	defer cancel()
+	startTime, timeout := time.Now(), time.NewTimer(leaderlessTimeout)
+	defer timeout.Stop()
+	l.observePlacement, _ = ctx.Value(placementObserverKey{}).(func(topology.PlacementID))
+	voters := l.client.getVoters()
 	l.body, l.unasked = l.client.encodeRequestBody(ctx), l.client.listVotersNearestFirst()
 	l.done = make(chan *transport.Call, len(l.unasked)+3)
-	quorumSize := len(l.unasked)/2 + 1
-	initialCount := min(quorumSize+spareVoterCount, len(l.unasked))
+	quorumSize := quorum.GetSize(len(l.unasked))
+	initialCount, connectedCount := countLookupVoters(len(l.unasked)), 0
 	var latency time.Duration
 	for _, voter := range l.unasked[:initialCount] {
-		latency = max(latency, l.client.transport.GetLoad(voter).Latency)
+		load := l.client.transport.GetLoad(voter)
+		if latency = max(latency, load.Latency); load.IsConnected {
+			connectedCount++
+		}
 	}
 	// If the nearest voter is slow, the next one can still send the version before the distant ones complete the quorum.
 	var versionHedge <-chan time.Time
 	nearest := l.unasked[:min(2, initialCount)]
-	if delay := minLookupHedgeDelay + 2*l.client.transport.GetLoad(nearest[0]).Latency; delay < latency {
+	if delay := minLookupHedgeDelay + 2*l.client.transport.GetLoad(nearest[0]).Latency; delay < latency && connectedCount == initialCount {
 		versionHedge = time.After(delay)
 	}
 	l.askVoters(1, versionTag)
 	l.askVoters(initialCount-1, digestOnlyTag)
 	lookupHedgeDelay, expiryCount := minLookupHedgeDelay+2*latency, 0
+	isDialing := connectedCount < quorumSize
+	if isDialing {
+		lookupHedgeDelay = max(lookupHedgeDelay, hedgeDelay) // A hedge would only add dials.
+	}
 	hedgeTimer := time.NewTimer(lookupHedgeDelay)
 	defer hedgeTimer.Stop()
 	for l.pendingCount > 0 {
@@ -89,7 +114,14 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 			l.pendingCount--
 			if !l.recordAnswer(call) {
 				l.askVoters(1, digestOnlyTag)
+			} else if l.answerCount++; l.answerCount == 1 {
+				timeout.Reset(max(leaderlessTimeout, 2*time.Since(startTime)))
 			}
+		case <-timeout.C:
+			if !isDialing || l.replyCount > 0 || time.Since(startTime) >= maxDialWait || !slices.Equal(voters, l.client.getVoters()) {
+				return nil, errcode.Unavailable, false
+			}
+			timeout.Reset(leaderlessTimeout)
 		case <-ctx.Done():
 			return nil, errcode.Unavailable, false
 		case <-versionHedge:
@@ -118,23 +150,6 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 		}
 	}
 	return nil, errcode.Unavailable, false
-}
-
-// listVotersNearestFirst is listVoters, except that the voters in the client's own site precede those at over twice their latency.
-func (c *Client) listVotersNearestFirst() []topology.ServerID {
-	voters, hasDistantVoter := c.listVoters(), false
-	var nearby, others []topology.ServerID
-	for _, voter := range voters {
-		if load := c.transport.GetLoad(voter); load.Latency != 0 && load.Latency < nearbyLatency && !c.isSuspect(voter, load) {
-			nearby = append(nearby, voter)
-		} else {
-			others, hasDistantVoter = append(others, voter), hasDistantVoter || load.Latency > 2*nearbyLatency
-		}
-	}
-	if !hasDistantVoter {
-		return voters
-	}
-	return append(nearby, others...)
 }
 
 // askVoters sends the request to up to count more voters.
@@ -169,6 +184,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 		return false
 	}
 	l.client.observeMapVersion(reply.MapVersion)
+	l.client.storeLeader(reply.Leader)
 	if reply.Value == nil {
 		if call.Tag == versionTag {
 			l.client.versionRefusal.Store(&versionRefusal{call.Server, time.Now()})
@@ -177,6 +193,10 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	}
 	if reply.Value.Version != nil {
 		l.versions = append(l.versions, reply.Value.Version)
+		if l.observePlacement != nil && !reply.Value.Version.IsDeleteMarker {
+			l.observePlacement(reply.Value.Version.Head.Placement)
+			l.observePlacement = nil
+		}
 	}
 	if l.agreeingVoters == nil {
 		outcome, voterCount := lookupOutcome{reply.Value.Code, reply.Value.Digest}, len(l.client.credentials.GetConfig().InitialVoters)

@@ -51,6 +51,19 @@ func (c *Client) CreateBucket(ctx context.Context, name string, isWriteOnce bool
 	return err
 }
 
+// CheckBucketExists is GetBucket for a caller that only refuses a write early. It believes one voter that the bucket exists.
+func (c *Client) CheckBucketExists(ctx context.Context, name string) error {
+	if c.hasFormat5() {
+		call := newCall(c, catalog.BucketHintEndpoint, &catalog.BucketReference{Name: name}, toAnyVoter)
+		call.candidates = c.listVotersNearestFirst()
+		if exists, err := fetchValue(ctx, call); err != nil || *exists {
+			return err
+		}
+	}
+	_, err := c.GetBucket(ctx, name)
+	return err
+}
+
 // DeleteBucket deletes a bucket and aborts its unfinished uploads. It fails with errcode.ErrNotEmpty
 // if the bucket has a key, a kept version or a delete marker.
 func (c *Client) DeleteBucket(ctx context.Context, name string) error {

@@ -43,6 +43,12 @@ func (c *Client) RequireFormat5(ctx context.Context, feature string) error {
 	return clusterMap.RequireFormat5(feature)
 }
 
+// hasFormat5 does no I/O, so it may be false for a while after an upgrade.
+func (c *Client) hasFormat5() bool {
+	clusterMap := c.GetCachedMap()
+	return c.credentials.GetConfig().HasCatalogFormat5() || clusterMap != nil && clusterMap.HasFormat5()
+}
+
 // GetTimeline asks the leader, which must have format 5. It repeats a slow query once, because that may have waited for an election.
 func (c *Client) GetTimeline(ctx context.Context) (*Timeline, error) {
 	for isRepeated := false; ; isRepeated = true {
@@ -51,6 +57,7 @@ func (c *Client) GetTimeline(ctx context.Context) (*Timeline, error) {
 		if err != nil {
 			return nil, err
 		}
+		c.storeTicket(sample.Ticket)
 		if receivedAt := time.Now(); isRepeated || receivedAt.Sub(sentAt) <= promptSampleDuration {
 			return &Timeline{*sample, sentAt, receivedAt}, nil
 		}

@@ -78,9 +78,13 @@ func addRequestID(err error, mutation *catalog.Mutation) error {
 // later queries.
 func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mutation) (*catalog.Reply[catalog.MutationResult], error) {
 	call := newCall(c, catalog.MutateEndpoint, mutation, toLeader)
+	if mutation.NeedsTicket() {
+		c.waitForFirstTicket(ctx)
+	}
 	if err := attachTicket(ctx, call, c.getTicket()); err != nil {
 		return nil, err
 	}
+	early := c.startEarlyConfirmation(ctx, mutation)
 	for {
 		reply, err := sendMutation(ctx, call)
 		switch {
@@ -91,6 +95,9 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mu
 		case err != nil: // The other refusals are stored results, so this server has not executed the mutation.
 			c.leader.Store(nil)
 			continue
+		}
+		if early.confirmsResult(ctx, call.executors[len(call.executors)-1], reply.Value) {
+			return reply, nil
 		}
 		query := &confirmedQuery[catalog.StoredResult]{decide: findEqualValue[catalog.StoredResult]}
 		query.answers = []voterAnswer[catalog.StoredResult]{{voter: call.executors[len(call.executors)-1], value: &catalog.StoredResult{Result: reply.Value}}}

@@ -18,6 +18,8 @@ type Session struct {
 	Credentials *identity.Credentials
 	Transport   *transport.Client
 	Catalog     *catalogclient.Client
+
+	hints placementHints
 }
 
 // Open loads the credentials. Connections are made on first use. The caller must call Close.
@@ -31,7 +33,10 @@ func Open(client config.Client) (*Session, error) {
 		return nil, err
 	}
 	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
-	return &Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)}, nil
+	return &Session{
+		Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClientInZone(connections, credentials, client.Zone),
+		hints: placementHints{path: client.SignedConfigFile + placementsFileSuffix, dialTimes: map[dialedShares]time.Duration{}},
+	}, nil
 }
 
 // NewDefaultDial returns the dial function of a configuration without DialContext; nil selects the transport's. Package
@@ -54,4 +59,5 @@ const renewalTimeout = time.Second
 func (s *Session) Close() {
 	s.Catalog.WaitForCertificateCheck(renewalTimeout)
 	s.Transport.Close()
+	s.storePlacements()
 }

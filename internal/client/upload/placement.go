@@ -42,14 +42,15 @@ type target struct {
 
 // selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach
 // selects among such placements, and can raise the dimension but never lowers it: the segment would keep it for life.
-func (u *Uploader) selectTarget(ctx context.Context) (target, error) {
+// seed, such as topology.HashKey, decides among equally good ones.
+func (u *Uploader) selectTarget(ctx context.Context, seed uint64) (target, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
 	defer cancel()
 	clusterMap, err := u.catalog.GetMap(ctx)
 	if err != nil {
 		return target{}, err
 	}
-	if best, err := u.findBestTarget(clusterMap); err == nil && best.dimension == best.config.Dimension {
+	if best, err := u.findPreferredTarget(clusterMap, seed); err == nil && best.dimension == best.config.Dimension {
 		return best, nil
 	}
 	select {
@@ -62,10 +63,10 @@ func (u *Uploader) selectTarget(ctx context.Context) (target, error) {
 		return target{}, err
 	}
 	// A newer map may make a write possible, but only confirmedMap can lower its dimension.
-	if best, err := u.findBestTarget(u.catalog.GetCachedMap()); err != nil || best.dimension == best.config.Dimension {
+	if best, err := u.findPreferredTarget(u.catalog.GetCachedMap(), seed); err != nil || best.dimension == best.config.Dimension {
 		return best, err
 	}
-	return u.findBestTarget(u.confirmedMap.Load())
+	return u.findPreferredTarget(u.confirmedMap.Load(), seed)
 }
 
 // startMapRefresh confirms or replaces the cached map unless that has just happened. Concurrent callers share one request.
@@ -89,15 +90,20 @@ func (u *Uploader) startMapRefresh() <-chan singleflight.Result {
 	})
 }
 
-// findBestTarget is selectTarget for a given map, without I/O.
+// findBestTarget is findPreferredTarget with a random seed.
 func (u *Uploader) findBestTarget(clusterMap *topology.Map) (target, error) {
+	return u.findPreferredTarget(clusterMap, rand.Uint64())
+}
+
+// findPreferredTarget is selectTarget for a given map, without I/O.
+func (u *Uploader) findPreferredTarget(clusterMap *topology.Map, seed uint64) (target, error) {
 	config := u.credentials.GetConfig()
 	var best target
 	var bestListed mrlrc.ShareSet
 	bestScore := 0
-	for _, position := range rand.Perm(len(clusterMap.Placements)) {
+	for _, position := range topology.RankPlacements(clusterMap.Placements, seed) {
 		placement := &clusterMap.Placements[position]
-		if placement.Successor != 0 || placement.Validate(config) != nil {
+		if placement.Validate(config) != nil {
 			continue
 		}
 		candidate := target{config: config, clusterMap: clusterMap, placement: placement.ID, servers: placement.ListServers(config)}

@@ -67,14 +67,14 @@ func (g *writeGroups) closeGroup() {
 }
 
 // selectGroupedTarget is selectTarget that joins a group if canGroup is set and the load justifies one.
-func (u *Uploader) selectGroupedTarget(ctx context.Context, canGroup bool) (target, error) {
+func (u *Uploader) selectGroupedTarget(ctx context.Context, canGroup bool, seed uint64) (target, error) {
 	if !canGroup || u.Budget.GetTransferCount() < minGroupedTransferCount {
-		return u.selectTarget(ctx)
+		return u.selectTarget(ctx, seed)
 	}
 	if open, exists := u.writeGroups.findOpenGroup(); exists {
 		return open, nil
 	}
-	selected, err := u.selectTarget(ctx)
+	selected, err := u.selectTarget(ctx, seed)
 	// A lower dimension needs a fresh map for each write.
 	if err != nil || selected.dimension < selected.config.Dimension {
 		return selected, err

@@ -99,7 +99,7 @@ func (u *Uploader) findFinalError(ctx context.Context, in *input, deadline *writ
 // runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
 func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *writestate.Deadline, canGroup bool) (*attempt, error) {
 	startTime := wait.GetMonotonicTime()
-	target, err := u.selectGroupedTarget(ctx, canGroup)
+	target, err := u.selectGroupedTarget(ctx, canGroup, topology.HashKey(request.Bucket, request.Binding.Key))
 	if err != nil {
 		return nil, err
 	}

@@ -1,0 +1,95 @@
+package reads
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// countingClient counts the connections that it opens.
+type countingClient struct {
+	*coset.Client
+	dialCount atomic.Int64
+}
+
+func openCountingClient(t *testing.T, lab *clustertest.Lab) *countingClient {
+	c := new(countingClient)
+	var err error
+	c.Client, err = coset.Open(t.Context(), lab.ConfigPath, coset.Options{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+		c.dialCount.Add(1)
+		return lab.DialContext(ctx, network, address)
+	}})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	return c
+}
+
+// measureOperation returns the whole round trips that operation takes, and the connections that it opens.
+func (c *countingClient) measureOperation(t *testing.T, name string, operation func()) (roundTripCount, dialCount int) {
+	c.dialCount.Store(0)
+	startTime := time.Now()
+	operation()
+	duration := time.Since(startTime)
+	time.Sleep(time.Second)
+	t.Logf("%s: %s, %d connections", name, duration, c.dialCount.Load())
+	return cost{duration: duration}.countRoundTrips(), int(c.dialCount.Load())
+}
+
+func TestRoundTripsAndConnectionsOfNewClients(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.WaitUntilHealthy()
+		data := clienttest.GenerateData("small", 20_000)
+		// commitRoundTrips is what a commit takes between the voters.
+		checkClients := func(options clustertest.LabOptions, commitRoundTrips int) {
+			lab := cluster.NewLab(options)
+			writer, reader := openCountingClient(t, lab), openCountingClient(t, lab)
+			for index, maxRoundTrips := range [][2]int{{5, 4}, {4, 3}, {4, 3}} {
+				key := fmt.Sprint(lab.Name, "/", index)
+				roundTripCount, dialCount := writer.measureOperation(t, "put "+key, func() { clienttest.PutData(t, writer.Client, key, data) })
+				assert.LessOrEqual(t, roundTripCount, maxRoundTrips[0]+commitRoundTrips)
+				assert.LessOrEqual(t, dialCount, 75+10)
+				roundTripCount, dialCount = reader.measureOperation(t, "get "+key, func() { clienttest.RequireData(t, reader.Client, key, data) })
+				assert.LessOrEqual(t, roundTripCount, maxRoundTrips[1])
+				assert.LessOrEqual(t, dialCount, 57+8)
+			}
+		}
+		checkClients(clustertest.LabOptions{Name: "outside", Link: memnet.Link{Delay: roundTrip / 2}}, 0)
+		cluster.SetZoneLinks(memnet.Link{Delay: roundTrip / 2})
+		time.Sleep(2 * time.Second)
+		checkClients(clustertest.LabOptions{Name: "inside", Zone: new(2)}, 1)
+	})
+}
+
+func TestWrongPlacementHintsAreReplaced(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.WaitUntilHealthy()
+		data, lab := clienttest.GenerateData("small", 20_000), cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2}})
+		clienttest.PutData(t, clienttest.Open(t, cluster, coset.Options{}), "key", data)
+		path := filepath.Join(filepath.Dir(lab.ConfigPath), config.SignedConfigFileName+".placements")
+		require.NoError(t, os.WriteFile(path, codec.Marshal([]topology.Placement{{ID: 1, Groups: []topology.GroupID{99}}}), 0o600))
+		for _, expectedRoundTrips := range []int{6, 4} {
+			reader := openCountingClient(t, lab)
+			roundTripCount, _ := reader.measureOperation(t, "get", func() { clienttest.RequireData(t, reader.Client, "key", data) })
+			assert.Equal(t, expectedRoundTrips, roundTripCount)
+			require.NoError(t, reader.Close())
+		}
+	})
+}
