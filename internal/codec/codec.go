@@ -72,3 +72,11 @@ func UnmarshalArray(data []byte, requiredCount int, fields ...any) error {
 	}
 	return err
 }
+
+// UnmarshalFirst is Unmarshal for the first item of a sequence, and returns the bytes after it.
+func UnmarshalFirst(data []byte, value any) (rest []byte, err error) {
+	if rest, err = decodingMode.UnmarshalFirst(data, value); err != nil {
+		return nil, errcode.New(errcode.Invalid, "decode %T: %w", value, err)
+	}
+	return rest, nil
+}

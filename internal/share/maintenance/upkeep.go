@@ -13,6 +13,7 @@ const (
 	// idleUploadTimeout is the time without a range after which an incomplete share holds no memory and no descriptor.
 	idleUploadTimeout = 4 * time.Second
 	idleRepairTimeout = 5 * time.Minute
+	idleExtentTimeout = 10 * time.Minute
 	// compactionInterval matters when the disk fills without deletions, which makes more logs worth a compaction.
 	compactionInterval = 10 * time.Second
 )
@@ -22,6 +23,7 @@ func (c *Collector) runCheckpoints(ctx context.Context) {
 		timing := c.Credentials.GetConfig().Timing
 		c.Store.ExpireIncomplete(store.StagingTimeouts{
 			Idle: idleUploadTimeout, RepairIdle: idleRepairTimeout, Client: timing.GetAbandonTimeout(), Repair: timing.UploadWindow,
+			OpenExtent: idleExtentTimeout,
 		})
 		c.runOnWorkingDisk("checkpoint the share index", c.Store.Checkpoint)
 	}

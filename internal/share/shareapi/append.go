@@ -9,12 +9,12 @@ import (
 const (
 	// MaxExtentShareLength is the length limit of an extent's share.
 	MaxExtentShareLength = 16 << 30
-	// MaxUnsyncedLength is the largest distance from the durable length of an open share to the end of an appended range.
+	// MaxUnsyncedLength is the largest distance that a writer leaves between the durable length and the end of an appended range.
 	MaxUnsyncedLength = 16 << 20
 )
 
 // Append adds the request body to the share of an extent, and creates that if it is new. It needs what Write needs.
-// Appends may be pipelined, arrive in any order, and repeat with the same bytes.
+// Appends may be pipelined, arrive in any order, and repeat with the same bytes. A range waits for those before it, for 30 s at most.
 //
 // errcode.ErrStale means that the share is closed or dead, or that a new one has a closed upload epoch. After that error, or one of
 // the disk, the server takes no further rows of the extent from a client.

@@ -30,7 +30,7 @@ var (
 	Probe = transport.Endpoint[ProbeRequest, ProbeResponse]{Method: 0x102, Priority: transport.Background}
 	// ReportCorrupt asks the server to drop a share that differs from an authenticated decode, so that it is repaired.
 	ReportCorrupt = transport.Endpoint[ReportCorruptRequest, struct{}]{Method: 0x103, Priority: transport.Interactive}
-	// Abort discards the caller's incomplete share. It has no effect on a stored share.
+	// Abort discards the caller's incomplete share. It closes an open extent, and has no other effect on a stored share.
 	Abort = transport.Endpoint[AbortRequest, struct{}]{Method: 0x104, Priority: transport.Interactive}
 )
 

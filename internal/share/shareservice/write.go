@@ -1,6 +1,7 @@
 package shareservice
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -51,7 +52,7 @@ func (s *Service) newWriteHandlers() transport.Handlers {
 	}
 }
 
-// serveWrites is the only path from a client's request to the store. A request that mode cannot serve gets
+// serveWrites is the only path from a client's Write to the store. A request that mode cannot serve gets
 // transport.ErrWouldBlock. So does a refusal, which may have to remove a file, unless mode is store.WaitAsNeeded.
 func (s *Service) serveWrites(requests []*transport.Request, results []transport.Result, mode store.WaitMode) {
 	start := time.Now()
@@ -82,21 +83,19 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 	}
 }
 
-// admitWrite decodes and authorizes request. The token is what keeps a holder of the writer's certificate from adding
-// a share to an existing segment, which repair would then use as a helper.
+// admitWrite decodes and authorizes request.
 func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (store.RangeWrite, error) {
 	write, err := shareapi.Write.DecodeRequest(request.Header)
 	if err != nil {
 		return store.RangeWrite{}, err
 	}
-	if err := authorizeWriter(request.Peer, &write.Descriptor); err != nil {
+	if err := s.authorizeRange(request.Peer, &write.Descriptor, write.Token); err != nil {
 		return store.RangeWrite{}, err
 	}
-	credentials := s.options.Credentials
-	if err := segment.VerifyWriteToken(credentials.GetConfig(), write.Descriptor, credentials.GetSelf().Server, write.Token); err != nil {
-		return store.RangeWrite{}, err
+	if write.Descriptor.IsExtent {
+		return store.RangeWrite{}, errcode.New(errcode.Invalid, "the share of an extent takes appends only")
 	}
-	if err := s.checkAdmission(&write.Descriptor); err != nil {
+	if err := cmp.Or(s.checkSpace(), s.checkEpoch(&write.Descriptor)); err != nil {
 		if mode == store.WaitAsNeeded {
 			s.options.Store.Abort(write.Descriptor.ComputeID(), store.FromClient)
 		}
@@ -105,6 +104,16 @@ func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (s
 	return store.RangeWrite{
 		Descriptor: &write.Descriptor, Offset: write.Offset, ShareLength: write.ShareLength, Data: request.Body, TakeData: request.TakeBody,
 	}, nil
+}
+
+// authorizeRange also checks the token, which is what keeps a holder of the writer's certificate from adding a share to an existing
+// segment. Repair would then use that as a helper.
+func (s *Service) authorizeRange(peer *identity.Peer, descriptor *segment.Descriptor, token []byte) error {
+	if err := authorizeWriter(peer, descriptor); err != nil {
+		return err
+	}
+	credentials := s.options.Credentials
+	return segment.VerifyWriteToken(credentials.GetConfig(), *descriptor, credentials.GetSelf().Server, token)
 }
 
 // authorizeWriter checks the descriptor from which the server derives the segment ID, so that no client can store a
@@ -119,10 +128,14 @@ func authorizeWriter(peer *identity.Peer, descriptor *segment.Descriptor) error 
 	return nil
 }
 
-func (s *Service) checkAdmission(descriptor *segment.Descriptor) error {
+func (s *Service) checkSpace() error {
 	if s.options.IsFull() {
 		return errcode.New(errcode.NoSpace, "the disk of server %s is full", s.options.Credentials.GetSelf().Name)
 	}
+	return nil
+}
+
+func (s *Service) checkEpoch(descriptor *segment.Descriptor) error {
 	clusterMap := s.options.GetMap()
 	if descriptor.UploadEpoch < clusterMap.FirstOpenEpoch || descriptor.UploadEpoch > clusterMap.UploadEpoch+maxEpochLead {
 		return errcode.New(errcode.Stale, "upload epoch %d is not open; the open epochs are %d to %d",
@@ -135,6 +148,8 @@ func (s *Service) handleAbort(_ context.Context, peer *identity.Peer, request *s
 	if err := authorizeWriter(peer, &request.Descriptor); err != nil {
 		return nil, err
 	}
-	s.options.Store.Abort(request.Descriptor.ComputeID(), store.FromClient)
+	id := request.Descriptor.ComputeID()
+	s.options.Store.Abort(id, store.FromClient)
+	s.options.Store.CloseExtent(id)
 	return &struct{}{}, nil
 }

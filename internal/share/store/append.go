@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
@@ -91,7 +91,7 @@ func (s *Store) writeBatch(batch *batch, purpose disk.Purpose) error {
 	if err != nil {
 		// After a failed fsync the state of the file's pages is unknown, so nothing more is appended to it.
 		// The zeros keep a restart from finding records that are only in the page cache.
-		failed := extent.New(active.length, active.length+batch.length)
+		failed := byterange.New(active.length, active.length+batch.length)
 		err = errors.Join(err, writeZeros(active.file, failed))
 		s.requestRewrite(active.logFile, failed)
 		s.closeActiveLog()
@@ -128,7 +128,7 @@ func (l *activeLog) writeAndSync(batch *batch, extension int64) error {
 	if err := batch.writeAt(l.file, l.length, l.salt); err != nil {
 		return err
 	}
-	if err := writeZeros(l.file, extent.New(end, end+extension)); err != nil {
+	if err := writeZeros(l.file, byterange.New(end, end+extension)); err != nil {
 		return err
 	}
 	l.initializedLength = max(l.initializedLength, end+extension)

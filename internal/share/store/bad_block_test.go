@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -21,7 +21,7 @@ func setUnreadableBlock(files vfs.FS, path string, blockNumber int64) {
 	damaged := files.(*snapshotFS)
 	damaged.mutex.Lock()
 	defer damaged.mutex.Unlock()
-	damaged.unreadable[path] = extent.New(blockNumber*extent.BlockSize, (blockNumber+1)*extent.BlockSize)
+	damaged.unreadable[path] = byterange.New(blockNumber*byterange.BlockSize, (blockNumber+1)*byterange.BlockSize)
 }
 
 func TestUnreadableBlockCostsItsRecordsAndNotTheDisk(t *testing.T) {
@@ -48,7 +48,7 @@ func TestUnreadableBlockCostsItsRecordsAndNotTheDisk(t *testing.T) {
 			require.NoError(t, store.Compact())
 		}
 		usage := store.GetUsage()
-		require.InDelta(t, extent.BlockSize/recordLength+1, usage.DamageCount, 1)
+		require.InDelta(t, byterange.BlockSize/recordLength+1, usage.DamageCount, 1)
 		require.EqualValues(t, shareCount-usage.DamageCount, usage.ShareCount)
 		require.NoError(t, store.CheckErased(nil), "the log must be rewritten")
 	})

@@ -86,12 +86,12 @@ func (s *Store) writeToFile(staged *staging.Share, ranges []staging.Range) error
 	if err := s.openStagingFile(staged); err != nil {
 		return err
 	}
-	if err := writeRanges(staged.File.Handle, 0, ranges); err != nil {
+	if err := writeRanges(staged.File.Handle, staged.File.ShareOffset, ranges); err != nil {
 		return err
 	}
 	if end := staged.GetFirstRangeEnd(); end-staged.File.WritebackOffset >= writebackInterval && !staged.IsComplete() {
 		staged.File.WritebackOffset = end
-		_, err = staged.File.Handle.SyncTo(end)
+		_, err = staged.File.Handle.SyncTo(staged.File.ShareOffset + end)
 	}
 	return err
 }
@@ -103,11 +103,7 @@ func (s *Store) openStagingFile(staged *staging.Share) (err error) {
 		staged.SetFileNumber(drawNumber())
 		staged.File.Handle, err = admitFile(s.createFile(s.getFilePath(makeIncompleteKey(staged.File.Number))))
 	default:
-		// The open would create a removed file again, without its ranges.
-		path := s.getFilePath(makeIncompleteKey(staged.File.Number))
-		if _, err = s.fs.Stat(path); err == nil {
-			staged.File.Handle, err = admitFile(s.openForWriting(path))
-		}
+		staged.File.Handle, err = s.reopenForWriting(makeIncompleteKey(staged.File.Number))
 	}
 	return err
 }
@@ -116,6 +112,12 @@ func (s *Store) openStagingFile(staged *staging.Share) (err error) {
 func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Range) error {
 	key := staged.Key
 	added := inlineRecord{newShareRecord(key.ID, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified), inlineRanges}
+	if staged.File.IsShared {
+		return s.commitExtension(staged)
+	}
+	if staged.KeptLength > 0 && staged.IsUnverified {
+		added.entry.setVerifiedLength(staged.KeptLength, added.entry.unverifiedSince)
+	}
 	if staged.File.Handle != nil {
 		if err := s.completeFile(staged, &added.entry); err != nil {
 			return err
@@ -125,10 +127,15 @@ func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Rang
 	defer s.lockCommit(key.ID)()
 	isStored, err := s.checkCommit(key.ID)
 	switch {
-	case err != nil || isStored && !Origin(key.Origin).isReplacing():
+	case err != nil:
 		return err
+	case isStored && !Origin(key.Origin).isReplacing():
+		if info, _ := s.Stat(key.ID); added.entry.isExtent() && info.Length < staged.Length {
+			return newChangedShareError(key.ID)
+		}
+		return nil
 	case isStored:
-		err = s.replaceRecord(added)
+		err = s.replaceRecord(added, staged.KeptLength)
 	default:
 		err = s.commitRecords(added)
 	}
@@ -140,7 +147,7 @@ func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Rang
 
 // completeFile makes the file of a staging durable under the name of a share file.
 func (s *Store) completeFile(staged *staging.Share, share *entry) error {
-	if err := writeTrailer(staged.File.Handle, *share, staged.File.Number); err != nil {
+	if err := writeLabel(staged.File.Handle, *share, staged.File.Number); err != nil {
 		return err
 	}
 	if err := staged.File.Handle.SyncData(); err != nil {

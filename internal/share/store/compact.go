@@ -9,8 +9,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
@@ -105,11 +105,11 @@ func (s *Store) zeroGaps(log *logFile) error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var gaps []extent.Extent
+	var gaps []byterange.Range
 	var start int64
 	addGap := func(end int64) {
 		if end = min(end, fileLength); start < end {
-			gaps = append(gaps, extent.New(start, end))
+			gaps = append(gaps, byterange.New(start, end))
 		}
 	}
 	for _, record := range live {
@@ -124,7 +124,7 @@ func (s *Store) zeroGaps(log *logFile) error {
 	if len(gaps) == 0 {
 		return nil
 	}
-	return s.eraseData(erasedData{ranges: map[*logFile][]extent.Extent{log: gaps}})
+	return s.eraseData(erasedData{ranges: map[*logFile][]byterange.Range{log: gaps}})
 }
 
 // moveRecords copies one batch of the first of live, and erases their log from erasedEnd to the last of them.
@@ -159,7 +159,7 @@ func (s *Store) moveRecords(live []record, erasedEnd int64) (count int, err erro
 		return 0, err
 	}
 	last := &live[count-1].entry
-	return count, s.eraseData(erasedData{records: moved, ranges: map[*logFile][]extent.Extent{last.log: {extent.New(erasedEnd, last.getRecordEnd())}}})
+	return count, s.eraseData(erasedData{records: moved, ranges: map[*logFile][]byterange.Range{last.log: {byterange.New(erasedEnd, last.getRecordEnd())}}})
 }
 
 // getCompactionBatchSize shrinks the batches on a disk that other files have almost filled.
@@ -175,4 +175,19 @@ func (s *Store) removeLog(log *logFile) error {
 	err := s.eraseData(erasedData{files: []fileKey{{log: log}}})
 	s.forgetLog(log)
 	return errors.Join(err, s.updateSealedLogs(pebble.NoSync, []*logFile{log}, indexBatch.deleteLog))
+}
+
+// supersedeRecords gives shares that have files new records, and erases the previous ones. The caller holds maintenanceMutex.
+func (s *Store) supersedeRecords(previous, current []record) error {
+	var records batch
+	for _, added := range current {
+		records.add(inlineRecord{record: added})
+	}
+	s.appendMutex.Lock()
+	err := s.writeBatch(&records, disk.ForReclamation)
+	s.appendMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.eraseData(listRecordData(previous))
 }

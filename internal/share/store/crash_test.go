@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
 // workload writes, deletes, compacts, seals and replaces, and tracks what the store has acknowledged.
@@ -149,7 +149,7 @@ func TestOpenRejectsATornShareInTheNewestLog(t *testing.T) {
 	fs := vfs.NewMem()
 	store, torn := openStore(t, fs), newShare(1, mediumLength)
 	torn.requireWritten(t, store)
-	require.NoError(t, writeZeros(store.activeLog.file, extent.New(mediumLength/2, mediumLength/2+4096)))
+	require.NoError(t, writeZeros(store.activeLog.file, byterange.New(mediumLength/2, mediumLength/2+4096)))
 	require.NoError(t, store.Close())
 	require.Empty(t, openStore(t, fs).ListIDs())
 }

@@ -56,7 +56,7 @@ func (s *Store) DropMissing(ids []segment.ID) error {
 // checkShareFile returns io.ErrUnexpectedEOF if the file of a large share is shorter than the share.
 func (s *Store) checkShareFile(share *entry) error {
 	info, err := s.statFile(share.getFileKey())
-	if err == nil && info.Size() < share.shareLength {
+	if err == nil && info.Size() < share.getShareOffset()+share.shareLength {
 		return io.ErrUnexpectedEOF
 	}
 	return err
@@ -77,6 +77,9 @@ func (s *Store) getFileLength(key fileKey) (int64, error) {
 
 // checkLogLength drops every small share that ends past the end of the log's file. Compact writes the other records again.
 func (s *Store) checkLogLength(log *logFile) error {
+	if log == s.unrecordedLog {
+		return nil
+	}
 	s.entryMutex.RLock()
 	expectedLength := log.length
 	s.entryMutex.RUnlock()
@@ -146,6 +149,11 @@ func (s *Store) readIfIntact(share *record, destination []byte) (isIntact bool, 
 	} else {
 		err = s.readEntry(share.id, &share.entry, destination, 0)
 	}
+	return s.checkRead(err)
+}
+
+// checkRead returns the error of a read only if it does not show damage.
+func (s *Store) checkRead(err error) (isIntact bool, _ error) {
 	if err != nil && s.isDamage(err) {
 		return false, nil
 	}

@@ -5,6 +5,7 @@ import (
 	"unique"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/attributes"
 )
 
 // entry locates and describes a durable share. Entries are comparable: a changed entry means that the share changed.
@@ -21,6 +22,42 @@ type entry struct {
 	nonce       [16]byte
 	// unverifiedSince is in Unix seconds, or 0.
 	unverifiedSince int64
+	// attributes is the zero handle for the zero value.
+	attributes unique.Handle[attributes.Attributes]
+}
+
+func (e *entry) setAttributes(value attributes.Attributes) {
+	if e.attributes = (unique.Handle[attributes.Attributes]{}); value != (attributes.Attributes{}) {
+		e.attributes = unique.Make(value)
+	}
+}
+
+func (e *entry) getAttributes() attributes.Attributes {
+	if e.attributes == (unique.Handle[attributes.Attributes]{}) {
+		return attributes.Attributes{}
+	}
+	return e.attributes.Value()
+}
+
+func (e *entry) isExtent() bool { return e.owner.Value().IsExtent }
+
+// hasRecord is false for an extent that is open, or that was closed recently.
+func (e *entry) hasRecord() bool { return e.log.number != unrecordedLogNumber }
+
+func (e *entry) getVerifiedLength() int64 {
+	if e.unverifiedSince == 0 {
+		return e.shareLength
+	}
+	return e.getAttributes().VerifiedLength
+}
+
+// setVerifiedLength gives the entry a mark with the time since, unless length covers the share.
+func (e *entry) setVerifiedLength(length, since int64) {
+	changed := e.getAttributes()
+	if changed.VerifiedLength, e.unverifiedSince = length, since; length >= e.shareLength {
+		changed.VerifiedLength, e.unverifiedSince = 0, 0
+	}
+	e.setAttributes(changed)
 }
 
 func (e *entry) setDescriptor(descriptor segment.Descriptor) {
@@ -39,9 +76,9 @@ func (e *entry) getDescriptor() segment.Descriptor {
 func (e *entry) getPosition() uint64 { return e.log.number<<32 | uint64(e.recordOffset) }
 
 func (e *entry) getInfo() Info {
-	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, VerifiedLength: e.shareLength, Generation: e.getPosition()}
+	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, VerifiedLength: e.getVerifiedLength(), Generation: e.getPosition()}
 	if e.unverifiedSince != 0 {
-		info.UnverifiedSince, info.VerifiedLength = time.Unix(e.unverifiedSince, 0), 0
+		info.UnverifiedSince = time.Unix(e.unverifiedSince, 0)
 	}
 	return info
 }
@@ -53,7 +90,13 @@ func (s *Store) Stat(id segment.ID) (Info, bool) {
 	if !found {
 		return Info{}, false
 	}
-	return entry.getInfo(), true
+	return s.describeEntry(id, &entry), true
+}
+
+func (s *Store) describeEntry(id segment.ID, described *entry) Info {
+	info := described.getInfo()
+	info.IsOpen = !described.hasRecord() && s.stagings.FindShare(makeStagingKey(id, fromAppend)) != nil
+	return info
 }
 
 // IsCached reports whether Stat answers for id from memory.

@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
@@ -30,6 +31,13 @@ type entryTable struct {
 	totals       index.Counts
 	// newIDs holds the shares stored since the last TakeNewIDs.
 	newIDs []segment.ID
+
+	// unrecordedLog is the log of the entries without a record. It has no file, and is not in logs.
+	unrecordedLog *logFile
+	// unrecordedCount gives each of those entries a position of its own.
+	unrecordedCount uint32
+	// closedExtents holds the time of the closing of each extent that may still need its record.
+	closedExtents map[segment.ID]time.Time
 }
 
 // countEntry adds entry to the counts, or with a sign of -1 subtracts it. The caller holds entryMutex.
@@ -60,12 +68,40 @@ func (t *entryTable) replaceEntry(previous *entry, current *record) {
 	t.indexVersion++
 }
 
+// addUnrecorded indexes the share of an open extent after its first sync.
+func (t *entryTable) addUnrecorded(added record) {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	t.unrecordedCount++
+	added.entry.log, added.entry.recordOffset = t.unrecordedLog, t.unrecordedCount
+	t.entries[added.id] = added.entry
+	t.countEntry(&added.entry, +1)
+}
+
+// growUnrecorded raises the length of an open extent's share, and returns false if that has been erased.
+func (t *entryTable) growUnrecorded(id segment.ID, fileNumber uint64, shareLength int64) bool {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	grown := t.entries[id]
+	if grown.log != t.unrecordedLog || grown.fileNumber != fileNumber {
+		return false
+	}
+	t.countEntry(&grown, -1)
+	grown.shareLength = shareLength
+	t.countEntry(&grown, +1)
+	t.entries[id] = grown
+	return true
+}
+
 // removeEntries returns, by log, those of records that the index on disk has.
 func (t *entryTable) removeEntries(records []record) map[*logFile][]record {
 	sealed := map[*logFile][]record{}
 	t.entryMutex.Lock()
 	defer t.entryMutex.Unlock()
 	for _, removed := range records {
+		if current := t.entries[removed.id]; current.log == t.unrecordedLog && current.fileNumber == removed.entry.fileNumber {
+			removed.entry = current // The share may have grown.
+		}
 		t.countEntry(&removed.entry, -1)
 		// A copy or a replacement may have taken the entry.
 		if t.entries[removed.id] == removed.entry {
@@ -173,13 +209,13 @@ func (t *entryTable) selectLogs(isSelected func(*logFile) bool) (selected []*log
 	return selected
 }
 
-func (t *entryTable) requestRewrite(log *logFile, unerased ...extent.Extent) {
+func (t *entryTable) requestRewrite(log *logFile, unerased ...byterange.Range) {
 	t.entryMutex.Lock()
 	defer t.entryMutex.Unlock()
 	log.needsRewrite, log.areGapsZeroed = true, false
 	for _, added := range unerased {
 		if added.Start < added.End {
-			log.unerased = extent.Add(log.unerased, added)
+			log.unerased = byterange.Add(log.unerased, added)
 		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
@@ -72,7 +72,7 @@ func (s *Store) Erase(erasure Erasure) error {
 // repeatFailedZeroing keeps a repeated Erase, which finds no entry, from succeeding while a restart would index the share again.
 // A lack of space is no error, because only later erasures end it. The caller holds maintenanceMutex.
 func (s *Store) repeatFailedZeroing() error {
-	ranges := map[*logFile][]extent.Extent{}
+	ranges := map[*logFile][]byterange.Range{}
 	s.entryMutex.RLock()
 	for _, log := range s.logs {
 		if len(log.unerased) > 0 {
@@ -142,15 +142,17 @@ type erasedData struct {
 	// records are live, and lie within ranges.
 	records []record
 	// ranges holds sorted, disjoint ranges by log.
-	ranges map[*logFile][]extent.Extent
+	ranges map[*logFile][]byterange.Range
 	files  []fileKey
 }
 
 // listRecordData returns records and their ranges, without their files.
 func listRecordData(records []record) erasedData {
-	erased := erasedData{records: records, ranges: map[*logFile][]extent.Extent{}}
+	erased := erasedData{records: records, ranges: map[*logFile][]byterange.Range{}}
 	for _, record := range records {
-		erased.ranges[record.entry.log] = extent.Add(erased.ranges[record.entry.log], record.entry.getRecordExtent())
+		if record.entry.hasRecord() {
+			erased.ranges[record.entry.log] = byterange.Add(erased.ranges[record.entry.log], record.entry.getRecordRange())
+		}
 	}
 	return erased
 }
@@ -253,7 +255,7 @@ func (s *Store) listUnremovedFiles() []fileKey {
 }
 
 // zeroRanges durably makes ranges of log read as zeros. What it cannot zero, it leaves to a rewrite of the log.
-func (s *Store) zeroRanges(log *logFile, ranges []extent.Extent) error {
+func (s *Store) zeroRanges(log *logFile, ranges []byterange.Range) error {
 	var freedBytes int64
 	isFull := s.monitor.GetSpace().IsFull
 	err := s.modifyLog(log, func(file vfs.File, fileLength int64) error {
@@ -286,16 +288,16 @@ func (s *Store) zeroRanges(log *logFile, ranges []extent.Extent) error {
 
 // excludeUnreadableEdges shortens a range by its partial blocks that cannot be read. The kernel reads a block to change a
 // part of it, and the resulting write error would count as a failure of the whole disk.
-func (s *Store) excludeUnreadableEdges(file vfs.File, erased extent.Extent, fileLength int64) extent.Extent {
+func (s *Store) excludeUnreadableEdges(file vfs.File, erased byterange.Range, fileLength int64) byterange.Range {
 	isUnreadable := func(offset int64) bool {
 		err := readFull(file, make([]byte, 1), min(offset, fileLength-1))
 		return err != nil && s.isDamage(err)
 	}
-	if erased.Start < erased.End && erased.Start%extent.BlockSize != 0 && isUnreadable(erased.Start) {
-		erased.Start = extent.AlignToBlock(erased.Start) + extent.BlockSize
+	if erased.Start < erased.End && erased.Start%byterange.BlockSize != 0 && isUnreadable(erased.Start) {
+		erased.Start = byterange.AlignToBlock(erased.Start) + byterange.BlockSize
 	}
-	if erased.Start < erased.End && erased.End%extent.BlockSize != 0 && isUnreadable(erased.End) {
-		erased.End = extent.AlignToBlock(erased.End)
+	if erased.Start < erased.End && erased.End%byterange.BlockSize != 0 && isUnreadable(erased.End) {
+		erased.End = byterange.AlignToBlock(erased.End)
 	}
 	return erased
 }

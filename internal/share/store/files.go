@@ -191,3 +191,11 @@ func (s *Store) createFile(path string) (vfs.File, error) {
 func (s *Store) openForWriting(path string) (vfs.File, error) {
 	return s.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 }
+
+// reopenForWriting fails for a removed file, which openForWriting would create again.
+func (s *Store) reopenForWriting(key fileKey) (vfs.File, error) {
+	if _, err := s.fs.Stat(s.getFilePath(key)); err != nil {
+		return nil, err
+	}
+	return admitFile(s.openForWriting(s.getFilePath(key)))
+}

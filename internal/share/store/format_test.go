@@ -17,7 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 )
 
-var writesFixture = flag.Bool("write-fixture", false, "write testdata/formatN and its extended form for the current format, unless they exist")
+var writesFixture = flag.Bool("write-fixture", false, "write the directories of testdata that do not exist")
 
 // Each fixture has two logs. The first has the seeds 0 to 3, and a summary in format 2 or an index in format 3. The share
 // of seed 1 is deleted, and those of 7 blocks have files. The released code wrote format 2.
@@ -67,15 +67,15 @@ func requireFixtureShares(t *testing.T, store *Store, lostSeeds ...int) {
 }
 
 func TestEveryReleasedFormatOpens(t *testing.T) {
-	writeFixture(t, fmt.Sprintf("testdata/format%d", FormatVersion), func(*Store) {})
-	for version := oldestFormatVersion; version <= FormatVersion; version++ {
+	writeFixture(t, fmt.Sprintf("testdata/format%d", previousFormatVersion), func(*Store) {})
+	for version := oldestFormatVersion; version <= previousFormatVersion; version++ {
 		directory := copyFixture(t, version)
 		marker := filepath.Base(findFile(t, fmt.Sprintf("testdata/format%d", version), "format-*"))
 		for range 2 {
 			store, err := Open(newOptions(vfs.Default, directory))
 			require.NoError(t, err)
 			require.Equal(t, fmt.Sprintf(markerNameFormat, version, uint64(store.GetDiskID())), marker, "the disk keeps its ID")
-			require.Equal(t, store.getMarkerPath(), findFile(t, directory, "format-*"))
+			require.Equal(t, store.getMarkerPath(previousFormatVersion), findFile(t, directory, "format-*"))
 			requireFixtureShares(t, store)
 			require.EqualValues(t, 2*(version-oldestFormatVersion), store.GetUsage().UnverifiedCount)
 			sealAllLogs(t, store)
@@ -119,7 +119,7 @@ func TestOpenLeavesTheFirstReleasesDirectoryUnchanged(t *testing.T) {
 
 // The released code wrote no trailers.
 func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T) {
-	for version := oldestFormatVersion; version <= FormatVersion; version++ {
+	for version := oldestFormatVersion; version <= previousFormatVersion; version++ {
 		directory := copyFixture(t, version)
 		reopenWithout := func(patterns ...string) *Store {
 			removeFiles(t, directory, patterns...)
@@ -142,9 +142,9 @@ func TestShareFilesOfEarlierReleasesOutlastTheirRecordsOnceVerified(t *testing.T
 }
 
 // The extended fixture also has trailers, the index's stamps and commit numbers, a tombstone and quarantined shares.
-func TestOptionalFilesOfTheCurrentFormatOpen(t *testing.T) {
+func TestOptionalFilesOfFormat3Open(t *testing.T) {
 	const deadSeed, smallSeed, largeSeed = 4, 0, 3
-	shares, fixtureDirectory := listFixtureShares(), fmt.Sprintf("testdata/format%d-extended", FormatVersion)
+	shares, fixtureDirectory := listFixtureShares(), fmt.Sprintf("testdata/format%d-extended", previousFormatVersion)
 	writeFixture(t, fixtureDirectory, func(store *Store) {
 		require.NoError(t, store.Erase(Erasure{Dead: []segment.ID{shares[deadSeed].id}}))
 		require.NoError(t, store.Quarantine(quarantine.Unknown, shares[smallSeed].id, shares[largeSeed].id))
@@ -218,7 +218,7 @@ func TestOpenRecoversFromDamageToSealedLogsAndTheirIndex(t *testing.T) {
 		}, []int{3, 5}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			directory := copyFixture(t, FormatVersion)
+			directory := copyFixture(t, previousFormatVersion)
 			require.NoError(t, testCase.damage(t, directory))
 			store, err := Open(newOptions(vfs.Default, directory))
 			require.NoError(t, err)

@@ -50,6 +50,7 @@ func (s *Store) decodeEntry(stored *index.Entry) entry {
 		shareLength: stored.ShareLength, fileNumber: stored.FileNumber, unverifiedSince: stored.UnverifiedSince,
 	}
 	decoded.setDescriptor(stored.Descriptor)
+	decoded.setAttributes(stored.Attributes)
 	return decoded
 }
 
@@ -74,7 +75,7 @@ func (b indexBatch) setRecord(added *record) {
 	entry := &added.entry
 	b.SetEntry(added.id, &index.Entry{
 		LogNumber: entry.log.number, RecordOffset: entry.recordOffset, RecordLength: entry.recordLength, ShareLength: entry.shareLength,
-		FileNumber: entry.fileNumber, UnverifiedSince: entry.unverifiedSince, Descriptor: entry.getDescriptor(),
+		FileNumber: entry.fileNumber, UnverifiedSince: entry.unverifiedSince, Descriptor: entry.getDescriptor(), Attributes: entry.getAttributes(),
 	})
 }
 

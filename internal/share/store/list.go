@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
 // Listing describes a share to a sweep.
@@ -121,7 +121,7 @@ func (s *Store) scanIndexedLogs(logs ...*logFile) (listed, unlisted []record, er
 			current, found, err := s.findEntry(scanned.id)
 			if found && current.getPosition() == scanned.entry.getPosition() {
 				listed = append(listed, record{scanned.id, current})
-			} else if !extent.ContainsOffset(unerased, int64(scanned.entry.recordOffset)) {
+			} else if !byterange.ContainsOffset(unerased, int64(scanned.entry.recordOffset)) {
 				unlisted = append(unlisted, scanned)
 			}
 			return err

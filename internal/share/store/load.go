@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
@@ -118,7 +118,7 @@ type logLoader struct {
 	// verifiesShares is set for a log that may hold a torn write or a torn erasure. Scrubbing verifies the shares of the others.
 	verifiesShares bool
 
-	rejected      []extent.Extent
+	rejected      []byterange.Range
 	rejectedFiles []fileKey
 	superseded    []record
 	share         []byte
@@ -145,7 +145,7 @@ func (l *logLoader) loadLog() error {
 	// Even without a range, this syncs the log, which covers the last writes of a process that was killed.
 	ranges := erased.ranges[log]
 	for _, unused := range append(result.garbage, l.rejected...) {
-		ranges = extent.Add(ranges, unused)
+		ranges = byterange.Add(ranges, unused)
 	}
 	erased.ranges[log] = ranges
 	if err := l.eraseData(erased); err != nil {
@@ -177,7 +177,7 @@ func (l *logLoader) loadRecord(loaded record) error {
 		}
 	}
 	if !isKept {
-		l.rejected = append(l.rejected, loaded.entry.getRecordExtent())
+		l.rejected = append(l.rejected, loaded.entry.getRecordRange())
 		return nil
 	}
 	if isRepeated {

@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
 	"github.com/tinmoor/coset/internal/share/store/index"
 )
 
@@ -51,7 +51,7 @@ type logFile struct {
 	// isCompactionUnfinished selects the log for Compact, because allocatedBytes is too low once a compaction has erased ranges with holes.
 	isCompactionUnfinished bool
 	// unerased holds the sorted ranges whose zeroing has failed. Their records must not be indexed again.
-	unerased []extent.Extent
+	unerased []byterange.Range
 	// holeMutex is held for writing while a hole is punched.
 	holeMutex sync.RWMutex
 }
@@ -59,7 +59,7 @@ type logFile struct {
 func (l *logFile) mayHoldUnlocatedBytes() bool { return l.needsRewrite && !l.areGapsZeroed }
 
 // punchHole is disk.PunchHole for the log's file.
-func (l *logFile) punchHole(file vfs.File, hole extent.Extent) bool {
+func (l *logFile) punchHole(file vfs.File, hole byterange.Range) bool {
 	l.holeMutex.Lock()
 	defer l.holeMutex.Unlock()
 	return disk.PunchHole(file.Fd(), hole.Start, hole.End-hole.Start)
@@ -98,7 +98,7 @@ func (s *Store) modifyLog(log *logFile, change func(file vfs.File, fileLength in
 }
 
 // writeZeros overwrites a range with zeros. It does not sync.
-func writeZeros(file io.WriterAt, zeroed extent.Extent) error {
+func writeZeros(file io.WriterAt, zeroed byterange.Range) error {
 	for offset := zeroed.Start; offset < zeroed.End; offset += int64(len(zeros)) {
 		if _, err := file.WriteAt(zeros[:min(int64(len(zeros)), zeroed.End-offset)], offset); err != nil {
 			return err
@@ -117,7 +117,7 @@ const (
 // scanResult describes the parts of a log that hold no valid record.
 type scanResult struct {
 	// garbage holds the ranges that are not all zeros: the remains of torn writes, torn erasures and corrupt headers.
-	garbage []extent.Extent
+	garbage []byterange.Range
 	// damage is the error of an unreadable block, or nil.
 	damage error
 }
@@ -169,7 +169,7 @@ func (l *logScanner) visitRecords(size int64, visit func(record) error) error {
 			case isInGarbage:
 				l.garbage[len(l.garbage)-1].End = offset + length
 			default:
-				l.garbage, isInGarbage = append(l.garbage, extent.New(offset, offset+length)), true
+				l.garbage, isInGarbage = append(l.garbage, byterange.New(offset, offset+length)), true
 			}
 		}
 		offset += length
@@ -186,8 +186,8 @@ func (l *logScanner) readWindow(window []byte, offset int64) error {
 		return err
 	}
 	for len(window) > 0 {
-		block := extent.AlignToBlock(offset)
-		part := window[:min(int64(len(window)), block+extent.BlockSize-offset)]
+		block := byterange.AlignToBlock(offset)
+		part := window[:min(int64(len(window)), block+byterange.BlockSize-offset)]
 		if l.unreadable[block] {
 			clear(part)
 		} else if err := l.store.readFile(key, part, offset); err != nil {

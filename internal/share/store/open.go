@@ -12,7 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
@@ -20,12 +20,6 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
 	"github.com/tinmoor/coset/internal/topology"
 )
-
-// FormatVersion is the version of the data directory's layout, records and shares.
-const FormatVersion = 3
-
-// oldestFormatVersion is the first that was released.
-const oldestFormatVersion = 2
 
 // The directory's files. The markers are empty, so that bit rot cannot change the format version, the disk ID or an owner.
 const (
@@ -70,6 +64,8 @@ func Open(options Options) (*Store, error) {
 	// A write either sees the tombstone of an Erase, or that finds its incomplete share.
 	s.stagings = staging.NewTable(s.checkNotDead)
 	s.resetEntries()
+	s.unrecordedLog = &logFile{number: unrecordedLogNumber}
+	s.closedExtents = map[segment.ID]time.Time{}
 	if err := createDirectory(options.FS, options.Directory); err != nil {
 		return nil, err
 	}
@@ -194,23 +190,6 @@ func (s *Store) loadDirectory() error {
 	return nil
 }
 
-// checkFormat gives a new directory its marker.
-func (s *Store) checkFormat(listing *directoryListing) error {
-	switch version := listing.formatVersion; {
-	case listing.markerName == "":
-		s.diskID = topology.DiskID(drawNumber())
-		return s.createMarker(s.getMarkerPath())
-	case version == oldestFormatVersion:
-		return errcode.New(errcode.Config, "%s has format version %d of release 0.1.0, and is unchanged; "+
-			"convert it with 'coset migrate' (docs/upgrading.md), or run that release", s.options.Directory, version)
-	case version != FormatVersion:
-		return errcode.New(errcode.Config, "%s has format version %d, and this release reads %d to %d; install the release that wrote it",
-			s.options.Directory, version, oldestFormatVersion, FormatVersion)
-	default:
-		return nil
-	}
-}
-
 // LockDirectory keeps a server of any release from opening directory, and fails if one has.
 func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 	lock, err := fs.Lock(fs.PathJoin(directory, lockName))
@@ -218,10 +197,6 @@ func LockDirectory(fs vfs.FS, directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("lock %s (is another server using it?): %w", directory, err)
 	}
 	return lock, nil
-}
-
-func (s *Store) getMarkerPath() string {
-	return s.getPath(markerNameFormat, FormatVersion, uint64(s.diskID))
 }
 
 func (s *Store) createMarker(path string) error {

@@ -109,7 +109,9 @@ func (s *Store) pinDirectory() (err error) {
 
 // checkNotReplaced fails if the directory was emptied, replaced, filled again or covered by a mount since Open.
 func (s *Store) checkNotReplaced() error {
-	_, err := s.fs.Stat(s.getMarkerPath())
+	s.formatMutex.Lock()
+	_, err := s.fs.Stat(s.getMarkerPath(s.formatVersion))
+	s.formatMutex.Unlock()
 	if !errors.Is(err, fs.ErrNotExist) {
 		if err = errors.Join(s.pinnedDirectory.checkFile(0), s.pinnedLock.checkFile(0)); !errors.Is(err, errReplaced) {
 			return nil

@@ -32,6 +32,9 @@ func (s *Store) DropCorrupt(id segment.ID, cause error) {
 }
 
 func (s *Store) quarantineShares(reason quarantine.Reason, ids []segment.ID) (count int, err error) {
+	for _, id := range ids {
+		s.Abort(id, fromAppend)
+	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	records, err := s.findRecords(ids)
@@ -79,7 +82,7 @@ func (s *Store) createQuarantineFile(reason quarantine.Reason, source *record) e
 	case s.quarantined.HasShare(share.ID, share.FileNumber):
 		return nil
 	default:
-		if err = s.ensureTrailer(entry); err == nil {
+		if err = s.ensureLabel(entry); err == nil {
 			err = s.fs.Link(s.getFilePath(entry.getFileKey()), s.getFilePath(fileKey{name: share.GetFileName()}))
 		}
 	}
@@ -101,7 +104,7 @@ func (s *Store) writeQuarantineFile(share *quarantine.Share, source *entry, data
 		return err
 	}
 	_, err = file.WriteAt(data, 0)
-	if err = errors.Join(err, writeTrailer(file, *source, share.FileNumber), file.SyncData(), file.Close()); err == nil {
+	if err = errors.Join(err, writeLabel(file, *source, share.FileNumber), file.SyncData(), file.Close()); err == nil {
 		err = s.fs.Rename(s.getFilePath(incomplete), s.getFilePath(fileKey{name: share.GetFileName()}))
 	}
 	if err != nil {
@@ -116,18 +119,18 @@ func (s *Store) ListQuarantined() []quarantine.Share { return s.quarantined.List
 // IsQuarantined reports whether id has a quarantined share. It may have a stored one too.
 func (s *Store) IsQuarantined(id segment.ID) bool { return s.quarantined.HasShare(id, 0) }
 
-// GetQuarantinePath returns the path of the file that begins with the bytes of share.
+// GetQuarantinePath returns the path of the file with the bytes of share. They begin it, unless they are those of an extent.
 func (s *Store) GetQuarantinePath(share *quarantine.Share) string {
 	return s.getFilePath(fileKey{name: share.GetFileName()})
 }
 
 // ReadQuarantinedBucket returns the bucket of a result of ListQuarantined, or "" if its file cannot be read.
 func (s *Store) ReadQuarantinedBucket(share *quarantine.Share) string {
-	trailer, err := s.readTrailer(fileKey{name: share.GetFileName()}, share.FileNumber)
+	label, err := s.readLabel(fileKey{name: share.GetFileName()}, share.FileNumber)
 	if err != nil {
 		return ""
 	}
-	return trailer.entry.getDescriptor().Bucket
+	return label.entry.getDescriptor().Bucket
 }
 
 // Restore stores a result of ListQuarantined again. Unless its reason is Unknown, it is then unverified.
@@ -159,14 +162,14 @@ func newVerifiedShareError(id segment.ID) error {
 
 func (s *Store) copyFromQuarantine(share *quarantine.Share) error {
 	key := fileKey{name: share.GetFileName()}
-	trailer, err := s.readTrailer(key, share.FileNumber)
+	label, err := s.readLabel(key, share.FileNumber)
 	if err != nil {
 		return err
 	}
-	descriptor, isUnverified := trailer.entry.getDescriptor(), share.WasUnverified || share.Reason != quarantine.Unknown
+	descriptor, isUnverified := label.entry.getDescriptor(), share.WasUnverified || share.Reason != quarantine.Unknown
 	isStored := false
 	err = visitChunks(share.Length, func(chunk []byte, offset int64) (err error) {
-		if err = s.readFile(key, chunk, offset); err == nil {
+		if err = s.readFile(key, chunk, getFileShareOffset(descriptor.IsExtent)+offset); err == nil {
 			isStored, err = s.writeRange(RangeWrite{
 				Descriptor: &descriptor, Origin: fromQuarantine, IsUnverified: isUnverified, Offset: offset, Data: chunk, ShareLength: share.Length,
 			})

@@ -2,14 +2,11 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"hash/crc32"
-	"io"
 
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/attributes"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
 // A record starts at a multiple of recordAlignment in its log. Integers are little-endian.
@@ -19,9 +16,9 @@ import (
 //	4       4     CRC-32C of the rest of the header and the descriptor, seeded with the log's salt
 //	8       8     share length
 //	16      8     file number of a large share, otherwise 0
-//	24      4     descriptor length
+//	24      4     length of the descriptor and the attributes
 //	28      4     flags
-//	32            descriptor (CBOR), then zeros up to the alignment
+//	32            descriptor (CBOR), in format 4 perhaps attributes.Attributes, then zeros up to the alignment
 //	        8     with markFlag: Info.UnverifiedSince in Unix seconds, or 0 once the share is verified
 //	              the share, unless it has a file
 //
@@ -61,6 +58,7 @@ func newRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64,
 // appendRecordHeader appends a record up to its share, without its checksum, which setRecordChecksum adds.
 func appendRecordHeader(destination []byte, entry *entry) []byte {
 	descriptor, _ := entry.getDescriptor().MarshalCBOR() // It never fails.
+	descriptor = entry.getAttributes().Append(descriptor)
 	var flags uint32
 	if entry.unverifiedSince != 0 {
 		flags = markFlag
@@ -101,10 +99,12 @@ func decodeRecord(encoded []byte, salt uint32) (record, bool) {
 		return record{}, false
 	}
 	var descriptor segment.Descriptor
-	if codec.Unmarshal(encoded[recordHeaderSize:][:descriptorLength], &descriptor) != nil {
+	shareAttributes, err := attributes.Decode(encoded[recordHeaderSize:][:descriptorLength], &descriptor)
+	if err != nil {
 		return record{}, false
 	}
 	decoded := newRecord(descriptor.ComputeID(), &descriptor, int64(shareLength), fileNumber)
+	decoded.entry.setAttributes(shareAttributes)
 	decoded.entry.recordLength = uint32(headerLength + decoded.entry.getInlineLength())
 	if flags == markFlag {
 		decoded.entry.unverifiedSince = int64(binary.LittleEndian.Uint64(encoded[headerLength-markSize:]))
@@ -125,8 +125,8 @@ func (e *entry) getHeaderLength() int { return int(e.recordLength) - e.getInline
 
 func (e *entry) getRecordEnd() int64 { return int64(e.recordOffset) + int64(e.recordLength) }
 
-func (e *entry) getRecordExtent() extent.Extent {
-	return extent.New(int64(e.recordOffset), e.getRecordEnd())
+func (e *entry) getRecordRange() byterange.Range {
+	return byterange.New(int64(e.recordOffset), e.getRecordEnd())
 }
 
 // getInlineOffset returns the log offset of the share bytes in the record.
@@ -137,72 +137,7 @@ func (e *entry) getInlineOffset() int64 {
 // getShareOffset returns the offset of the share in the file of getFileKey.
 func (e *entry) getShareOffset() int64 {
 	if e.fileNumber != 0 {
-		return 0
+		return getFileShareOffset(e.isExtent())
 	}
 	return e.getInlineOffset()
-}
-
-// The file of a large or quarantined share identifies itself, so that it outlasts its record.
-//
-//	size  field
-//	      the share
-//	      its record header without a mark, whose checksum is seeded with the low half of the file number
-//	8     share length, little-endian
-//
-// The trailer is optional in format 3: a file of an earlier release is known only through its record, until Verify adds one.
-const trailerLengthSize = 8
-
-func writeTrailer(file io.WriterAt, share entry, fileNumber uint64) error {
-	share.fileNumber, share.unverifiedSince = fileNumber, 0
-	trailer := appendRecordHeader(nil, &share)
-	setRecordChecksum(trailer, uint32(fileNumber))
-	_, err := file.WriteAt(binary.LittleEndian.AppendUint64(trailer, uint64(share.shareLength)), share.shareLength)
-	return err
-}
-
-// readTrailer returns a record without a location, or errcode.ErrCorrupt if the file has no valid trailer.
-func (s *Store) readTrailer(key fileKey, fileNumber uint64) (record, error) {
-	info, err := s.statFile(key)
-	if err != nil {
-		return record{}, err
-	}
-	tail := make([]byte, min(info.Size(), maxHeaderLength+trailerLengthSize))
-	tailOffset := info.Size() - int64(len(tail))
-	if err := s.readFile(key, tail, tailOffset); err != nil {
-		return record{}, err
-	}
-	if end := len(tail) - trailerLengthSize; end > 0 {
-		if start := binary.LittleEndian.Uint64(tail[end:]) - uint64(tailOffset); start < uint64(end) {
-			decoded, isValid := decodeRecord(tail[start:end], uint32(fileNumber))
-			if isValid && decoded.entry.fileNumber == fileNumber && decoded.entry.shareLength == tailOffset+int64(start) {
-				decoded.entry.recordLength = 0
-				return decoded, nil
-			}
-		}
-	}
-	return record{}, errcode.New(errcode.Corrupt, "%s has no valid trailer", s.getFilePath(key))
-}
-
-// ensureTrailer gives the file of a large share a durable trailer, unless it has a valid one.
-func (s *Store) ensureTrailer(share *entry) error {
-	if _, err := s.readTrailer(share.getFileKey(), share.fileNumber); !errors.Is(err, errcode.ErrCorrupt) {
-		return err
-	}
-	file, err := s.openForWriting(s.getFilePath(share.getFileKey()))
-	if err != nil {
-		return err
-	}
-	return errors.Join(writeTrailer(file, *share, share.fileNumber), file.SyncData(), file.Close())
-}
-
-// restoreTrailer is ensureTrailer for a share that may have been erased since. The next call repeats a failed one.
-func (s *Store) restoreTrailer(id segment.ID, share entry) {
-	s.maintenanceMutex.Lock()
-	defer s.maintenanceMutex.Unlock()
-	if !s.isCurrent(id, &share) {
-		return
-	}
-	if err := s.ensureTrailer(&share); err != nil {
-		s.options.Logger.Warn("write the trailer of a share file", "path", s.getFilePath(share.getFileKey()), "error", err)
-	}
 }

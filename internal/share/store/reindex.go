@@ -4,7 +4,6 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -15,7 +14,7 @@ import (
 // maxSearchedLogCount is the number of logs that one Compact scans for the records of unidentified files.
 const maxSearchedLogCount = 64
 
-// unidentifiedFiles holds the share files with neither a known record nor a trailer. maintenanceMutex guards it.
+// unidentifiedFiles holds the share files with neither a known record nor a label. maintenanceMutex guards it.
 type unidentifiedFiles struct {
 	fileNumbers map[uint64]struct{}
 	// searchedLogNumber is the last log that was scanned for their records.
@@ -50,17 +49,16 @@ func (s *Store) loadShareFiles(listing *directoryListing, outdated []record) err
 	return nil
 }
 
-// reindexFile gives a share file an entry, from its former entry or else from its trailer. It returns false if the file is
+// reindexFile gives a share file an entry, from its former entry or else from its label. It returns false if the file is
 // redundant or dead. The caller holds maintenanceMutex.
 func (s *Store) reindexFile(fileNumber uint64, former *record) (isKept bool, err error) {
 	var found record
 	if former != nil {
 		found = *former
 	} else {
-		if found, err = s.readTrailer(fileKey{fileNumber: fileNumber}, fileNumber); err != nil {
+		if found, err = s.recoverRecord(fileNumber); err != nil || found.entry.shareLength == 0 {
 			return false, err
 		}
-		found.entry.unverifiedSince = time.Now().Unix() // Only the record had the mark.
 	}
 	if current, _, err := s.findEntry(found.id); err != nil || current.fileNumber == fileNumber {
 		return true, err
@@ -144,7 +142,7 @@ func (s *Store) reindexRecord(found *record) (bool, error) {
 }
 
 // searchUnidentifiedFiles continues the scan of all logs for the records of the unidentified files. A file that no log has
-// is the rest of an interrupted write or erasure, or has lost both its record and its trailer. It is then removed.
+// is the rest of an interrupted write or erasure, or has lost both its record and its label. It is then removed.
 func (s *Store) searchUnidentifiedFiles() error {
 	for range maxSearchedLogCount {
 		if isDone, err := s.searchNextLog(); isDone || err != nil {
@@ -173,7 +171,7 @@ func (s *Store) searchNextLog() (isDone bool, err error) {
 	}
 	var erased erasedData
 	for fileNumber := range search.fileNumbers {
-		// A trailer that Open could not read may be readable now.
+		// A label that Open could not read may be readable now.
 		isKept, err := s.reindexFile(fileNumber, nil)
 		if err != nil && !s.isDamage(err) {
 			continue

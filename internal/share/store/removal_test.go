@@ -57,7 +57,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 	destructiveNames := []string{
 		"Remove", "RemoveAll", "Rename", "Truncate", "Ftruncate", "Unlink", "Fallocate", "Create", "ReuseForWrite", "OpenReadWrite", "OpenFile", "WriteFile",
 		"createFile", "openForWriting", "modifyLog", "writeZeros", "punchHole", "PunchHole", "zeroRanges", "removeFile", "eraseData", "dropRecords", "addDamage",
-		"Erase", "discardIndex",
+		"Erase", "discardIndex", "reopenForWriting",
 	}
 	// The index and the disk's monitor have no share in their files.
 	calls := listCalls(t, ".", func(path string) bool {
@@ -70,6 +70,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"zeroRanges: modifyLog", "zeroRanges: punchHole", "zeroRanges: writeZeros", "punchHole: PunchHole", "PunchHole: Fallocate", "modifyLog: openForWriting",
 		// Another durable copy exists.
 		"moveRecords: eraseData", "removeLog: eraseData", "quarantineShares: eraseData", "replaceRecord: eraseData", "Restore: Erase",
+		"supersedeRecords: eraseData",
 		// The share's own bytes are missing, unreadable or fail their fingerprints.
 		"dropRecords: eraseData", "DropDamaged: dropRecords", "classifyFailure: addDamage", "DropMissing: addDamage", "checkLogLength: dropRecords",
 		"moveRecords: dropRecords", "findReferencedFiles: dropRecords", "searchNextLog: eraseData", "checkEntries: dropRecords",
@@ -79,13 +80,14 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.
-		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "createLog: removeFile", "openStagingFile: createFile", "openStagingFile: openForWriting",
-		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureTrailer: openForWriting",
+		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "createLog: removeFile", "openStagingFile: createFile", "openStagingFile: reopenForWriting",
+		"reopenForWriting: openForWriting", "openExtentFile: createFile", "openExtentFile: reopenForWriting", "openForExtension: reopenForWriting",
+		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureLabel: openForWriting",
 		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros", "renumberLogs: Rename",
 		// The file holds no share.
 		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",
-		"restoreReservedFile: createFile", "ensureIndexSpace: Remove", "ConvertFormat: Remove", "SaveState: Remove",
-		"SaveState: openForWriting", "writeSlots: Create", "writeSlots: OpenReadWrite", "ClearIDs: Remove", "BindCatalog: RemoveAll",
+		"restoreReservedFile: createFile", "ensureIndexSpace: Remove", "ConvertFormat: Remove", "Save: Remove", "raiseFormat: Rename",
+		"Save: OpenReadWrite", "writeSlots: Create", "writeSlots: OpenReadWrite", "ClearIDs: Remove", "BindCatalog: RemoveAll",
 	}, calls)
 }
 

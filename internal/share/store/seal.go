@@ -20,7 +20,7 @@ const (
 // that were not read since the last call. The caller calls it every few seconds.
 func (s *Store) Checkpoint() error {
 	s.files.closeIdleFiles()
-	return errors.Join(s.tombstones.SaveIDs(), s.saveUptime(uptimeSaveInterval), s.sealClosedLogs(), s.syncIndex())
+	return errors.Join(s.tombstones.SaveIDs(), s.saveUptime(uptimeSaveInterval), s.recordClosedExtents(maxUnrecordedAge), s.sealClosedLogs(), s.syncIndex())
 }
 
 func (s *Store) sealClosedLogs() error {

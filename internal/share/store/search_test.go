@@ -17,7 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
 var (
@@ -45,7 +45,7 @@ func listScenarios() []searchScenario {
 	scenarios := []searchScenario{func(testing.TB) (snapshot, expectations, []workloadStep) {
 		return nil, expectations{}, listWorkloadSteps()
 	}}
-	for version := oldestFormatVersion; version <= FormatVersion; version++ {
+	for version := oldestFormatVersion; version <= previousFormatVersion; version++ {
 		scenarios = append(scenarios, func(test testing.TB) (snapshot, expectations, []workloadStep) { return loadFixture(test, version) })
 	}
 	return scenarios
@@ -129,7 +129,7 @@ func listDamages(file fileSnapshot, random *rand.Rand) map[string]*fileSnapshot 
 		flipped, unreadable := file, file
 		flipped.contents = bytes.Clone(file.contents)
 		flipped.contents[offset] ^= 1 << random.IntN(8)
-		unreadable.unreadable = extent.New(extent.AlignToBlock(int64(offset)), extent.AlignToBlock(int64(offset))+extent.BlockSize)
+		unreadable.unreadable = byterange.New(byterange.AlignToBlock(int64(offset)), byterange.AlignToBlock(int64(offset))+byterange.BlockSize)
 		damages["flip a bit"], damages["unreadable block"] = &flipped, &unreadable
 		damages["truncate"] = &fileSnapshot{contents: file.contents[:offset], modificationTime: time.Now()}
 	}

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
@@ -25,7 +25,7 @@ type fileSnapshot struct {
 	contents         []byte
 	modificationTime time.Time
 	// unreadable is a block that cannot be read, or empty.
-	unreadable extent.Extent
+	unreadable byterange.Range
 }
 
 // snapshot holds the files of a data directory by their relative paths.
@@ -65,7 +65,7 @@ func getFileKind(name string) string {
 // createDisk returns a disk with the files of the snapshot, and the file system through which a store must use it.
 func (s snapshot) createDisk(test testing.TB) (*memdisk.Disk, vfs.FS) {
 	device := memdisk.New()
-	files := &snapshotFS{FS: device.GetFS(), originalTimes: map[string][2]time.Time{}, unreadable: map[string]extent.Extent{}}
+	files := &snapshotFS{FS: device.GetFS(), originalTimes: map[string][2]time.Time{}, unreadable: map[string]byterange.Range{}}
 	require.NoError(test, device.CreateDirectory(testDirectory))
 	for name, saved := range s {
 		name = path.Join(testDirectory, name)
@@ -89,7 +89,7 @@ type snapshotFS struct {
 	// originalTimes maps the time at which each file was restored to its time in the snapshot.
 	originalTimes map[string][2]time.Time
 	mutex         sync.Mutex
-	unreadable    map[string]extent.Extent
+	unreadable    map[string]byterange.Range
 }
 
 type snapshotFile struct {

@@ -8,16 +8,21 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
-// finishStaging releases an incomplete share, and removes its file unless a record refers to it. The caller holds its lock.
+// finishStaging releases an incomplete share, and removes its file unless an entry refers to it. It closes an open extent.
+// The caller holds its lock.
 func (s *Store) finishStaging(staged *staging.Share) {
 	staged.Finish(func(file *staging.File) {
 		var err error
-		if file.Handle != nil {
+		if file.Handle != nil && !staged.Append.IsSyncing {
 			err = file.Handle.Close()
 		}
-		if file.Number != 0 && file.IsRenamed {
+		switch {
+		case staged.Append.DurableLength > 0:
+			s.requestRecord(staged.Key.ID)
+		case file.Number == 0 || file.IsShared:
+		case file.IsRenamed:
 			err = errors.Join(err, s.removeFile(fileKey{fileNumber: file.Number}), s.directory.Sync())
-		} else if file.Number != 0 {
+		default:
 			err = errors.Join(err, s.removeFile(makeIncompleteKey(file.Number)))
 		}
 		if err != nil {
@@ -38,7 +43,9 @@ func (s *Store) Abort(id segment.ID, origin Origin) {
 // VisitIncompleteUploads calls visit for each incomplete share from a client. It does not wait for the disk.
 func (s *Store) VisitIncompleteUploads(visit func(id segment.ID, descriptor *segment.Descriptor, renewedAt time.Time)) {
 	for _, staged := range s.stagings.ListShares() {
-		if descriptor := staged.GetDescriptor(); descriptor != nil && Origin(staged.Key.Origin) == FromClient {
+		origin := Origin(staged.Key.Origin)
+		_, isStored := s.findCachedEntry(staged.Key.ID)
+		if descriptor := staged.GetDescriptor(); descriptor != nil && (origin == FromClient || origin == fromAppend && !isStored) {
 			visit(staged.Key.ID, descriptor, staged.GetRenewalTime())
 		}
 	}
@@ -53,6 +60,8 @@ type StagingTimeouts struct {
 	// Client and Repair are the times without a range or a renewal after which it is discarded. On a full disk, Client
 	// applies to all.
 	Client, Repair time.Duration
+	// OpenExtent is the time without an append after which a stored extent is closed.
+	OpenExtent time.Duration
 }
 
 // ExpireIncomplete applies timeouts to the incomplete shares. It also discards the idle ones that are stored by now.
@@ -61,12 +70,17 @@ func (s *Store) ExpireIncomplete(timeouts StagingTimeouts) {
 		if time.Since(staged.GetWriteTime()) < timeouts.Idle || !staged.TryLock() {
 			continue
 		}
+		if Origin(staged.Key.Origin) == fromAppend {
+			s.expireOpenExtent(staged, timeouts)
+			staged.Unlock()
+			continue
+		}
 		origin, timeout := Origin(staged.Key.Origin), timeouts.Repair
 		if origin == FromClient || s.monitor.GetSpace().IsFull {
 			timeout = timeouts.Client
 		}
 		_, isStored := s.findCachedEntry(staged.Key.ID)
-		isObsolete := isStored && !origin.isReplacing() || time.Since(staged.GetRenewalTime()) >= timeout
+		isObsolete := isStored && !origin.isReplacing() && !staged.File.IsShared || time.Since(staged.GetRenewalTime()) >= timeout
 		staysInMemory := origin != FromClient && staged.File.Number == 0 && time.Since(staged.GetWriteTime()) < timeouts.RepairIdle
 		if isObsolete || !staysInMemory && s.spillToFile(staged) != nil {
 			s.finishStaging(staged)
@@ -82,7 +96,8 @@ func (s *Store) spillToFile(staged *staging.Share) error {
 			return err
 		}
 	}
-	if staged.IsFinished() || staged.File.Handle == nil {
+	// A later open of a stored share's file could race with its removal, and create it again.
+	if staged.IsFinished() || staged.File.Handle == nil || staged.File.IsShared {
 		return nil
 	}
 	// A later descriptor might not learn of a failed writeback.

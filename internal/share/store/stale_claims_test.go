@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
 func TestLaterWriteDoesNotHideTruncation(t *testing.T) {
@@ -34,7 +34,7 @@ func TestProbeFindsErasedShareThatIndexWithoutStampsClaims(t *testing.T) {
 			writeTinyShares(t, store, 2*number, 2*number+2)
 			sealAllLogs(t, store)
 			if located := getEntry(t, store, erased.id); number == 0 {
-				require.NoError(t, store.zeroRanges(located.log, []extent.Extent{located.getRecordExtent()}))
+				require.NoError(t, store.zeroRanges(located.log, []byterange.Range{located.getRecordRange()}))
 			}
 			time.Sleep(time.Second) // Open scans the logs that changed last.
 		}

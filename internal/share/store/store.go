@@ -4,6 +4,8 @@
 // A large share is a file of its own, made durable before its record. Erasure zeroes the record and removes the file,
 // so erased bytes do not wait for a compaction.
 //
+// The share of an extent is a file that grows and that identifies itself. It gets its record only some time after it is closed.
+//
 // The records of the newest logs are indexed in memory, and Open scans those logs. Older logs are sealed: an index on
 // disk locates their records. That index is only a cache. Open scans each log that has changed since the index described
 // it, and nothing is erased because the index lacks it.
@@ -28,6 +30,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/index"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/share/store/staging"
+	"github.com/tinmoor/coset/internal/share/store/statefile"
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
@@ -83,7 +86,8 @@ type Usage struct {
 	DamageCount uint64
 }
 
-// Store is safe for concurrent use. The lock order is foreignSearch, restoreMutex, a staging's mutex, lockCommit, maintenanceMutex,
+// Store is safe for concurrent use. The lock order is foreignSearch, restoreMutex, a staging's mutex (a repair's before
+// a client's), lockCommit, maintenanceMutex,
 // appendMutex, entryMutex. Only the locks of type wait.Mutex are held across I/O.
 type Store struct {
 	options Options
@@ -98,6 +102,11 @@ type Store struct {
 	damageCount atomic.Uint64
 	// requiredCacheHitCount is the number of hits in the page cache that TryReadRanges waits for after a miss.
 	requiredCacheHitCount atomic.Int32
+
+	// formatMutex guards formatVersion, which is that of the marker. isFormatRaised means that FormatVersion is durable.
+	formatMutex    wait.Mutex
+	formatVersion  uint64
+	isFormatRaised atomic.Bool
 
 	pinnedDirectory, pinnedLock pinnedFile
 	catalogOrigins              []topology.CatalogOrigin
@@ -163,12 +172,35 @@ func (s *Store) GetUsage() Usage {
 	return usage
 }
 
-// Close discards incomplete shares and releases the directory. No other call may be in progress.
+// SaveState keeps a short value, such as the cursor of a background task, beside the shares. After a crash LoadState
+// may find an older value or none.
+func (s *Store) SaveState(name string, value any) error {
+	return statefile.Save(s.fs, s.getPath(stateNameFormat, name), value)
+}
+
+// LoadState returns the value that SaveState kept, or the zero value if there is no valid one.
+func LoadState[Value any](s *Store, name string) Value {
+	return statefile.Load[Value](s.fs, s.getPath(stateNameFormat, name))
+}
+
+// MarkDelete is that of deletemark.File.
+func (s *Store) MarkDelete(bucket string, backupSequence uint64) error {
+	return classifyDiskError(s.deleteMarks.MarkDelete(bucket, backupSequence))
+}
+
+// ListMarkedBuckets is that of deletemark.File.
+func (s *Store) ListMarkedBuckets(backupSequence uint64) ([]string, error) {
+	buckets, err := s.deleteMarks.ListMarkedBuckets(backupSequence)
+	return buckets, classifyDiskError(err)
+}
+
+// Close discards incomplete shares, closes the extents and releases the directory. No other call may be in progress.
 func (s *Store) Close() error {
 	for _, staged := range s.stagings.ListShares() {
 		s.Abort(staged.Key.ID, Origin(staged.Key.Origin))
 	}
-	_ = s.saveUptime(0) // A failure only prolongs the quarantine.
+	_ = s.recordClosedExtents(0) // Open recovers an extent without a record.
+	_ = s.saveUptime(0)          // A failure only prolongs the quarantine.
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
 	s.isClosed = true

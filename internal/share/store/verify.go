@@ -35,6 +35,11 @@ func (r *BatchReader) DropDamaged() {
 		return
 	}
 	s := r.store
+	for id, damaged := range r.damaged {
+		if !damaged.entry.hasRecord() {
+			s.Abort(id, fromAppend)
+		}
+	}
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	var records []record
@@ -98,7 +103,7 @@ func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error 
 }
 
 // Verify reads a whole share as ReadAt does, and then its record header. If that is corrupt, a small share is damaged, and
-// the record of a large one is written again. So is a missing or corrupt trailer. It calls waitForRate with the length of each read first.
+// the record of a large one is written again. So is a missing or corrupt label. It calls waitForRate with the length of each read first.
 func (r *BatchReader) Verify(id segment.ID, waitForRate func(length int) error) error {
 	s := r.store
 	entry, err := s.requireEntry(id)
@@ -113,8 +118,11 @@ func (r *BatchReader) Verify(id segment.ID, waitForRate func(length int) error) 
 	}); err != nil {
 		return err
 	}
+	if !entry.hasRecord() {
+		return nil
+	}
 	if entry.fileNumber != 0 {
-		s.restoreTrailer(id, entry)
+		s.restoreLabel(id, entry)
 	}
 	header := make([]byte, entry.getHeaderLength())
 	if err = s.readFile(fileKey{log: entry.log}, header, int64(entry.recordOffset)); err == nil {

@@ -6,7 +6,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
@@ -20,6 +20,8 @@ const (
 	// FromReplacement is the origin of the RepairMode Replacement.
 	FromReplacement
 	fromQuarantine
+	// fromAppend is the origin of an open extent.
+	fromAppend
 	originCount
 )
 
@@ -77,7 +79,7 @@ func (w *RangeWrite) takeRange() staging.Range {
 }
 
 // WriteRanges verifies and stores those of writes that mode allows. Every share enters the store here. Ranges may come in
-// any order and may repeat. A stored share changes only through a replacement.
+// any order and may repeat. A stored share changes only through a replacement, or by growing if it is an extent.
 func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
 	var group commitGroup
 	if mode == WaitForOneCommit {
@@ -86,7 +88,7 @@ func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
 	for index := range writes {
 		write := &writes[index]
 		isWhole := write.Offset == 0 && write.ShareLength == int64(len(write.Data)) && write.ShareLength <= s.options.InlineLength &&
-			!write.Origin.isReplacing()
+			!write.Origin.isReplacing() && !write.Descriptor.IsExtent
 		if mode == WaitForOneCommit && !isWhole || mode == WaitNever && (write.ShareLength >= 0 || len(write.Data) == 0) {
 			continue
 		}
@@ -114,17 +116,18 @@ func (s *Store) writeRange(write RangeWrite) (isStored bool, err error) {
 // admitWrite reports whether the range of write is valid and needed. Otherwise it sets the result.
 func (s *Store) admitWrite(key staging.Key, write *RangeWrite, mode WaitMode) bool {
 	err := cmp.Or(s.CheckHealth(), s.checkNotDead(key.ID))
-	_, isStored := s.findCachedEntry(key.ID)
+	stored, isStored := s.findCachedEntry(key.ID)
 	if err == nil && !isStored && mode == WaitAsNeeded {
-		_, isStored, err = s.findEntry(key.ID)
+		stored, isStored, err = s.findEntry(key.ID)
 	}
-	isStored = isStored && !write.Origin.isReplacing()
+	isStored = isStored && !write.Origin.isReplacing() && (!write.Descriptor.IsExtent || stored.shareLength >= write.ShareLength)
 	switch isRenewal := len(write.Data) == 0 && write.ShareLength < 0; {
 	case err != nil:
 	case isStored && isRenewal:
 		s.markNew(key.ID)
 	case isStored:
-		if mode == WaitAsNeeded {
+		// The staging of an extent may belong to a plan with a higher length.
+		if mode == WaitAsNeeded && !write.Descriptor.IsExtent {
 			s.Abort(key.ID, write.Origin)
 		}
 	case isRenewal:
@@ -140,6 +143,9 @@ func (s *Store) admitWrite(key staging.Key, write *RangeWrite, mode WaitMode) bo
 
 func (s *Store) checkWrite(id segment.ID, write *RangeWrite) error {
 	shareLength := write.ShareLength
+	if write.Descriptor.IsExtent && shareLength != alignToRow(shareLength) {
+		return errcode.New(errcode.Invalid, "share length %d of an extent is not a key block and whole rows", shareLength)
+	}
 	if shareLength < 0 {
 		shareLength = MaxShareLength
 	} else if shareLength < segment.KeyBlockSize || shareLength > MaxShareLength || shareLength%recordAlignment != 0 {
@@ -163,7 +169,13 @@ func (s *Store) stageWrite(key staging.Key, write *RangeWrite, mode WaitMode) {
 	if mode == WaitNever && (staged.Length >= 0 || !staged.CanDefer(len(write.Data))) {
 		return
 	}
-	if err := staged.AddRange(write.Descriptor, extent.New(write.Offset, write.Offset+int64(len(write.Data))), write.ShareLength); err != nil {
+	if write.Descriptor.IsExtent {
+		if isNeeded, err := s.prepareExtentWrite(staged, write); !isNeeded {
+			write.setResult(err == nil && write.ShareLength <= staged.KeptLength, classifyDiskError(err))
+			return
+		}
+	}
+	if err := staged.AddRange(write.Descriptor, byterange.New(write.Offset, write.Offset+int64(len(write.Data))), write.ShareLength); err != nil {
 		write.setResult(false, err)
 		return
 	}
@@ -176,7 +188,7 @@ func (s *Store) stageWrite(key staging.Key, write *RangeWrite, mode WaitMode) {
 
 // stageRange keeps the latest range of a staging, and commits the share if that is complete.
 func (s *Store) stageRange(staged *staging.Share, write *RangeWrite, mode WaitMode) error {
-	isInline := staged.File.Number == 0 && max(staged.Length, staged.GetEnd()) <= s.options.InlineLength
+	isInline := staged.File.Number == 0 && !write.Descriptor.IsExtent && max(staged.Length, staged.GetEnd()) <= s.options.InlineLength
 	if mode == WaitNever || isInline && !staged.IsComplete() && staged.CanDefer(len(write.Data)) {
 		staged.DeferRange(write.takeRange())
 		return nil

@@ -41,3 +41,10 @@ func GetAllocatedSize(info fs.FileInfo) int64 {
 	}
 	return status.Blocks * unix.S_BLKSIZE
 }
+
+// EvictCached drops the clean pages of a file from the page cache, so that the next reads come from the disk.
+func EvictCached(descriptor uintptr) {
+	if descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for a descriptor that is no regular file.
+	}
+}

@@ -12,3 +12,6 @@ func PunchHole(uintptr, int64, int64) bool { return false }
 
 // GetAllocatedSize returns the file's length on this platform.
 func GetAllocatedSize(info fs.FileInfo) int64 { return info.Size() }
+
+// EvictCached does nothing on this platform.
+func EvictCached(uintptr) {}

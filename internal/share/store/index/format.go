@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/attributes"
 )
 
 // The tables of the index. A key is the table's byte and the fields below; numbers have 8 big-endian bytes.
@@ -58,6 +59,13 @@ type Entry struct {
 	FileNumber                 uint64
 	UnverifiedSince            int64
 	Descriptor                 segment.Descriptor
+	// Attributes follow the array.
+	Attributes attributes.Attributes `cbor:"-"`
+}
+
+func (e *Entry) decode(value []byte) (err error) {
+	e.Attributes, err = attributes.Decode(value, e)
+	return err
 }
 
 func makeShareKey(id segment.ID) []byte { return append([]byte{shareTable}, id[:]...) }
@@ -82,7 +90,7 @@ func (b Batch) deleteKey(key []byte) { _ = b.batch.Delete(key, nil) }
 
 // SetEntry adds or replaces the entry of a share.
 func (b Batch) SetEntry(id segment.ID, entry *Entry) {
-	b.setValue(makeShareKey(id), codec.Marshal(entry))
+	b.setValue(makeShareKey(id), entry.Attributes.Append(codec.Marshal(entry)))
 	if entry.FileNumber != 0 {
 		b.setValue(makeNumberKey(fileTable, entry.FileNumber), id[:])
 	}

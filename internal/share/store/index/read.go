@@ -86,7 +86,7 @@ func (i *Index) FindEntry(id segment.ID) (entry Entry, found bool, err error) {
 		return entry, false, i.checkRead(err)
 	}
 	if found = iterator.SeekPrefixGE(makeShareKey(id)); found {
-		err = codec.Unmarshal(iterator.Value(), &entry)
+		err = entry.decode(iterator.Value())
 	}
 	err = errors.Join(err, iterator.Close())
 	return entry, found && err == nil, i.checkRead(err)
@@ -111,7 +111,7 @@ func (i *Index) visitTable(table byte, start []byte, visit func(key, value []byt
 func (i *Index) VisitEntries(start []byte, visit func(segment.ID, *Entry) bool) error {
 	return i.visitTable(shareTable, start, func(key, value []byte) (bool, error) {
 		var entry Entry
-		err := codec.Unmarshal(value, &entry)
+		err := entry.decode(value)
 		return err == nil && visit(segment.ID(key), &entry), err
 	})
 }

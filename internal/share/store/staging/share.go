@@ -8,12 +8,12 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/share/store/extent"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// maxExtentCount is the largest number of disjoint ranges of a share.
-const maxExtentCount = 1024
+// maxRangeCount is the largest number of disjoint ranges of a share.
+const maxRangeCount = 1024
 
 // Share is an incomplete share. It gets a file only if it is too large for its record or for memory, or idle.
 // Only Key, GetDescriptor, GetWriteTime and GetRenewalTime may be used without its lock, which serializes its writes.
@@ -24,17 +24,21 @@ type Share struct {
 	Length       int64
 	IsUnverified bool
 	File         File
+	// KeptLength is the prefix of a rebuilt extent that comes from the stored share. If File.IsShared, it is that share's length.
+	KeptLength int64
+	// Append is used instead of ranges and Length for an open extent.
+	Append AppendState
 
 	table                  *Table
 	lastWrite, lastRenewal atomic.Pointer[time.Time]
 	descriptor             atomic.Pointer[segment.Descriptor]
-	isFinished             bool
-	extents                []extent.Extent
-	// byteCount is the total length of extents.
+	isFinished, isStored   bool
+	ranges                 []byterange.Range
+	// byteCount is the total length of ranges.
 	byteCount int64
 	// createdFileNumber is the key in Table.fileNumbers. Unlike File.Number, a commit does not reset it.
 	createdFileNumber uint64
-	// deferred holds deferredSize bytes of extents that are not in the file.
+	// deferred holds deferredSize bytes of ranges that are not in the file.
 	deferred     []Range
 	deferredSize int64
 }
@@ -49,6 +53,50 @@ type File struct {
 	WritebackOffset int64
 	// IsRenamed is set once the file has the name of a share file.
 	IsRenamed bool
+	// IsShared means that the file belongs to a stored share, so that it outlasts the staging.
+	IsShared bool
+	// ShareOffset is the offset of the share in the file.
+	ShareOffset int64
+}
+
+// AppendState is the progress of an open extent. The file has all bytes below ReceivedLength.
+type AppendState struct {
+	ReceivedLength, DurableLength int64
+	// IsSyncing means that an append uses File.Handle without the share's lock.
+	IsSyncing bool
+	// changed is nil without a waiter.
+	changed chan struct{}
+}
+
+// GetChangeChannel returns a channel that the next NotifyChange closes.
+func (a *AppendState) GetChangeChannel() <-chan struct{} {
+	if a.changed == nil {
+		a.changed = make(chan struct{})
+	}
+	return a.changed
+}
+
+// NotifyChange wakes the appends that wait for a range or a sync.
+func (a *AppendState) NotifyChange() {
+	if a.changed != nil {
+		close(a.changed)
+		a.changed = nil
+	}
+}
+
+// SetDescriptor has no effect after the first call.
+func (s *Share) SetDescriptor(descriptor *segment.Descriptor) {
+	if s.descriptor.Load() == nil {
+		s.descriptor.Store(new(*descriptor))
+	}
+}
+
+// MarkStored excludes an open extent from the table's counts, once it is a stored share.
+func (s *Share) MarkStored() {
+	s.File.IsShared, s.isStored = true, true
+	s.table.mutex.Lock()
+	defer s.table.mutex.Unlock()
+	s.table.storedCount++
 }
 
 // GetDescriptor returns nil before the first range.
@@ -61,44 +109,45 @@ func (s *Share) GetWriteTime() time.Time { return *s.lastWrite.Load() }
 func (s *Share) GetRenewalTime() time.Time { return *s.lastRenewal.Load() }
 
 // AddRange records that a range has arrived. shareLength is negative if its writer does not know it.
-func (s *Share) AddRange(descriptor *segment.Descriptor, added extent.Extent, shareLength int64) error {
+func (s *Share) AddRange(descriptor *segment.Descriptor, added byterange.Range, shareLength int64) error {
 	end := max(added.End, s.GetEnd())
 	if shareLength < 0 {
 		shareLength = s.Length
 	}
-	if (s.Length >= 0 && shareLength != s.Length) || (shareLength >= 0 && end > shareLength) {
+	// The length of an extent is that of the latest plan.
+	if !descriptor.IsExtent && (s.Length >= 0 && shareLength != s.Length || shareLength >= 0 && end > shareLength) {
 		return errcode.New(errcode.Invalid, "share length %d conflicts with earlier length %d or with a range that ends at %d",
 			shareLength, s.Length, end)
 	}
-	if len(s.extents) >= maxExtentCount {
-		return errcode.New(errcode.Invalid, "an incomplete share has at most %d disjoint ranges", maxExtentCount)
+	if len(s.ranges) >= maxRangeCount {
+		return errcode.New(errcode.Invalid, "an incomplete share has at most %d disjoint ranges", maxRangeCount)
 	}
-	s.Length, s.extents = shareLength, extent.Add(s.extents, added)
+	s.Length, s.ranges = shareLength, byterange.Add(s.ranges, added)
 	var byteCount int64
-	for _, covered := range s.extents {
+	for _, covered := range s.ranges {
 		byteCount += covered.End - covered.Start
 	}
 	s.table.byteCount.Add(byteCount - s.byteCount)
 	s.byteCount = byteCount
-	if s.descriptor.Load() == nil {
-		s.descriptor.Store(new(*descriptor))
-	}
+	s.SetDescriptor(descriptor)
 	return nil
 }
 
 // GetEnd returns the end of the last range.
 func (s *Share) GetEnd() int64 {
-	if len(s.extents) == 0 {
+	if len(s.ranges) == 0 {
 		return 0
 	}
-	return s.extents[len(s.extents)-1].End
+	return s.ranges[len(s.ranges)-1].End
 }
 
 // GetFirstRangeEnd returns the end of the first of the disjoint ranges, of which there must be one.
-func (s *Share) GetFirstRangeEnd() int64 { return s.extents[0].End }
+func (s *Share) GetFirstRangeEnd() int64 { return s.ranges[0].End }
 
 // IsComplete reports whether the ranges, of which there must be one, cover the share.
-func (s *Share) IsComplete() bool { return s.extents[0] == extent.New(0, s.Length) }
+func (s *Share) IsComplete() bool {
+	return s.Length >= 0 && s.ranges[0].Start == 0 && s.ranges[0].End >= s.Length
+}
 
 // SetFileNumber must precede the creation of the file.
 func (s *Share) SetFileNumber(number uint64) {
@@ -117,9 +166,12 @@ func (s *Share) Finish(releaseFile func(*File)) {
 	s.isFinished = true
 	s.ReleaseDeferred()
 	releaseFile(&s.File)
+	s.Append.NotifyChange()
 	s.table.fileNumbers.Delete(s.createdFileNumber)
 	s.table.byteCount.Add(-s.byteCount)
 	s.table.mutex.Lock()
 	defer s.table.mutex.Unlock()
-	delete(s.table.shares, s.Key)
+	if delete(s.table.shares, s.Key); s.isStored {
+		s.table.storedCount--
+	}
 }

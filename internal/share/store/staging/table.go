@@ -27,6 +27,8 @@ type Table struct {
 	checkID func(segment.ID) error
 	mutex   sync.Mutex
 	shares  map[Key]*Share
+	// storedCount counts the calls of MarkStored among shares.
+	storedCount int
 	// memory is the total size of the deferred ranges, and byteCount that of all ranges.
 	memory, byteCount atomic.Int64
 	// fileNumbers has the file number of each share as a key.
@@ -112,7 +114,7 @@ func (t *Table) HasFile(fileNumber uint64) bool {
 func (t *Table) GetCounts() (shareCount, byteCount int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return int64(len(t.shares)), t.byteCount.Load()
+	return int64(len(t.shares) - t.storedCount), t.byteCount.Load()
 }
 
 // GetMemory returns the size of the deferred ranges.
