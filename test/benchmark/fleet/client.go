@@ -9,7 +9,6 @@ import (
 	"log"
 	"os"
 	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +17,6 @@ import (
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/wait"
-	"github.com/tinmoor/coset/test/benchmark/s3client"
 )
 
 const (
@@ -43,15 +41,12 @@ func (o *options) runClient(ctx context.Context, hosts *hostList, zone int) erro
 	if err := o.waitForBucket(ctx, zone); err != nil {
 		return err
 	}
-	gateway, err := gatewaytest.StartProcess(o.executable, o.getClientConfigPath(), os.Stderr, "--no-cache", "--zone", strconv.Itoa(zone))
+	gateway, err := gatewaytest.StartProcess(o.executable, o.getClientConfigPath(), os.Stderr, "--no-cache", "--zone", strconv.Itoa(zone%shape.ZoneCount))
 	if err != nil {
 		return err
 	}
 	defer gateway.Kill()
-	service := &s3client.Service{
-		Addresses: []string{strings.TrimPrefix(gateway.URL, "http://")}, AccessKey: gateway.Credentials.AccessKey, SecretKey: gateway.Credentials.SecretKey,
-	}
-	store, err := service.NewStore(1)
+	store, err := connectToGateway(gateway, 1)
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,7 @@ var shape = topology.NewConfig(nil).Shape
 // hostList is a parsed hosts file.
 type hostList struct {
 	servers map[topology.ServerID]string
-	// clients has the host of each zone's client, in the order of the file.
+	// clients has the clients' hosts in the order of the file, in which the zones take turns.
 	clients []string
 }
 
@@ -45,7 +45,7 @@ func readHosts(path string) (*hostList, error) {
 			for slot := range shape.GroupSize {
 				hosts.servers[topology.ServerID{Group: group, Slot: uint8(slot)}] = host
 			}
-		} else if expected := fmt.Sprint("z", len(hosts.clients)); target == expected {
+		} else if expected := fmt.Sprint("z", len(hosts.clients)%shape.ZoneCount); target == expected {
 			hosts.clients = append(hosts.clients, host)
 		} else {
 			return nil, fmt.Errorf("%s: target %q of %s is not a server, a group or %s", path, target, host, expected)

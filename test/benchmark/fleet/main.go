@@ -1,5 +1,7 @@
 // Command fleet measures the headline on separate machines. "fleet init" creates a cluster from a list of hosts. "fleet run", with
 // the same flags on every host, then performs that host's part, and the client of zone 0 prints one JSON line. See docs/benchmarks.md.
+//
+// The other commands show where the time of the main job goes, one phase at a time, on modelled hard disks. See README.md.
 package main
 
 import (
@@ -9,18 +11,22 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/test/benchmark/modelbuild"
 )
 
 type options struct {
 	executable, hostsPath, clusterDirectory, dataDirectory, host string
 	killed, wiped, restarted                                     string
-	fileCount                                                    int
+	recordDirectory, label, revision                             string
+	benchArguments                                               []string
+	fileCount, processCount                                      int
 	minSize, maxSize, minRange, maxRange                         config.ByteSize
 	rangeRate, openEndedShare, fileRate                          float64
 	healthyDuration, pausedDuration, restartInterval, timeout    time.Duration
@@ -55,14 +61,34 @@ func runCommand() error {
 	flag.DurationVar(&o.healthyDuration, "healthy-duration", 30*time.Second, "length of the measurement before the loss")
 	flag.DurationVar(&o.pausedDuration, "paused-duration", 0, "time after the loss for which repair is paused")
 	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "limit of every wait for the cluster to reach a state")
+	flag.StringVar(&o.recordDirectory, "records", ".", "directory of the usage and phase records")
+	flag.StringVar(&o.label, "label", "", "distinguishes the phases of one kind")
+	flag.StringVar(&o.revision, "revision", "", "commit that build compiles (default the working tree)")
+	flag.IntVar(&o.processCount, "processes", 1, "instances of coset bench on each client host")
 	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	switch flag.Arg(0) {
+	case "build":
+		directory, err := filepath.Abs(filepath.Dir(o.executable))
+		if err == nil {
+			_, err = modelbuild.BuildRevision(ctx, directory, o.revision)
+		}
+		return err
+	case "breakdown":
+		return printBreakdown(o.recordDirectory)
+	}
 	hosts, err := readHosts(o.hostsPath)
 	if err != nil {
 		return err
 	}
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	if phases[flag.Arg(0)] != nil {
+		o.benchArguments = flag.Args()[1:]
+		return o.runPhase(ctx, hosts, flag.Arg(0))
+	}
 	switch flag.Arg(0) {
+	case "start":
+		return o.startHost(ctx, hosts)
 	case "init":
 		return o.createCluster(ctx, hosts)
 	case "run":
@@ -75,7 +101,7 @@ func runCommand() error {
 		}
 		return o.runServers(ctx, hosts)
 	}
-	return errors.New(`expected "init" or "run" after the flags`)
+	return errors.New("expected init, run, build, start, write, read, ranges, bench, rebuild or breakdown after the flags")
 }
 
 // matchesTargets reports whether the comma-separated targets name server or its group.

@@ -32,7 +32,7 @@ func (o *options) copyClientConfig() error {
 
 func (o *options) runCoset(ctx context.Context, input []byte, arguments ...string) ([]byte, error) {
 	var stderr bytes.Buffer
-	command := exec.CommandContext(ctx, o.executable, append(arguments, "--timeout", o.timeout.String())...)
+	command := exec.CommandContext(ctx, o.executable, append([]string{"--timeout", o.timeout.String()}, arguments...)...)
 	command.Env = append(os.Environ(), "COSET_CONFIG="+o.getClientConfigPath())
 	command.Stdin, command.Stderr = bytes.NewReader(input), &stderr
 	output, err := command.Output()
