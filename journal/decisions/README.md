@@ -63,6 +63,7 @@
 - [Small files: what a request costs on the servers](small-files.md)
 - [A margin that is a lower bound](status-margin.md)
 - [What sync may reuse](sync-verification.md)
+- [Where the time of the main job goes](time-breakdown.md)
 - [Timers that an election or a restart reset](timers-across-elections.md)
 - [The transport](transport.md)
 - [One history for every point in time](undelete-aliases.md)
