@@ -1,6 +1,7 @@
 package scheduler_test
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
@@ -25,10 +27,14 @@ type fixture struct {
 	*repairtest.Fleet
 	t         *testing.T
 	scheduler *scheduler.Scheduler
-	// fullSurveyInterval, logger and beforeList are set before startScheduler.
+	// fullSurveyInterval and the fields up to placementIDs are set before startScheduler.
 	fullSurveyInterval time.Duration
 	logger             *slog.Logger
+	scrubber           scheduler.Scrubber
 	beforeList         func(afterSequence uint64)
+	beforeMove         func(context.Context)
+	// placementIDs holds the segments that are at another placement than 1.
+	placementIDs map[segment.ID]topology.PlacementID
 
 	mutex         sync.Mutex
 	clusterMap    *topology.Map
@@ -80,7 +86,7 @@ func (f *fixture) GetCachedMap() (clusterMap *topology.Map) {
 	return clusterMap
 }
 
-func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error) {
+func (f *fixture) ListPlacementSegments(_ context.Context, placement topology.PlacementID, afterSequence uint64, limit int) (*catalog.IndexPage, error) {
 	if f.beforeList != nil {
 		f.beforeList(afterSequence)
 	}
@@ -88,7 +94,9 @@ func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementI
 	var err error
 	f.update(func() {
 		err, f.nextListErr = f.nextListErr, nil
-		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool { return entry.Sequence <= afterSequence })
+		page.Entries = slices.DeleteFunc(slices.Clone(f.entries), func(entry catalog.IndexEntry) bool {
+			return entry.Sequence <= afterSequence || cmp.Or(f.placementIDs[entry.ID], 1) != placement
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -100,7 +108,10 @@ func (f *fixture) ListPlacementSegments(_ context.Context, _ topology.PlacementI
 	return page, nil
 }
 
-func (f *fixture) MoveSegments(_ context.Context, request catalog.MoveRequest) (*catalog.MoveResponse, error) {
+func (f *fixture) MoveSegments(ctx context.Context, request catalog.MoveRequest) (*catalog.MoveResponse, error) {
+	if f.beforeMove != nil {
+		f.beforeMove(ctx)
+	}
 	f.update(func() {
 		f.moves = append(f.moves, request)
 		f.entries = slices.DeleteFunc(f.entries, func(entry catalog.IndexEntry) bool { return slices.Contains(request.Segments, entry.ID) })
@@ -125,7 +136,7 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 	f.scheduler = scheduler.New(scheduler.Options{Credentials: node.Credentials, Client: node.Client, Catalog: f, GetGroupView: func() (view membership.View) {
 		f.update(func() { view = membership.View{IsCoordinator: true, Members: slices.Clone(f.members)} })
 		return view
-	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger})
+	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger, Scrubber: f.scrubber})
 	ctx := f.t.Context()
 	var goroutines sync.WaitGroup
 	f.t.Cleanup(goroutines.Wait)
@@ -135,6 +146,9 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 			update := &catalog.GroupUpdate{}
 			f.update(func() {
 				update.Placements = map[topology.PlacementID]catalog.PlacementTotals{1: {SegmentCount: int64(len(f.entries)), LastSequence: f.lastSequence}}
+				for _, placement := range f.placementIDs {
+					update.Placements[placement] = update.Placements[1]
+				}
 				update.ExpectedMoves = f.expectedMoves
 			})
 			f.scheduler.ObserveGroupUpdate(update)

@@ -17,6 +17,9 @@ import (
 const (
 	// The first large local batch after localIdleTimeout waits gatherDelay for those of the group's other placements.
 	gatherDelay, localIdleTimeout = 200 * time.Millisecond, 5 * time.Second
+	// localMismatchDuration is how long a wrong share counts as a mismatch of the group's local jobs, which have no check of their own.
+	// They then do without the dealers of other groups, one of which may have caused it.
+	localMismatchDuration = time.Hour
 	// sampleJobBytes is the size of batchRun.samplePlan, unless its batch is smaller.
 	sampleJobBytes = 1 << 20
 )
@@ -81,6 +84,9 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 			s.streams[key] = &stream{window: newWindow(s.options.MemoryLimit)}
 		}
 		run.stream = s.streams[key]
+		if batch.IsLocal() && time.Since(s.lastReplacementTime) < localMismatchDuration {
+			run.retryState.MismatchCount = 1
+		}
 	})
 	sample, _ := planner.TakeJob(planner.NewSplitter(batch.Segments, sampleJobBytes))
 	job, err := s.newPlanner(run, s.getRetryState(run)).BuildJob(batch, sample, 0, 0)

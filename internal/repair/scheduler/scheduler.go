@@ -91,6 +91,8 @@ type Scheduler struct {
 	// localRuns holds the local batches that have ranges without a job. lastLocalJobTime is when the last job took some.
 	localRuns        []*batchRun
 	lastLocalJobTime time.Time
+	// lastReplacementTime is when the scrub last found a wrong unverified share in this group.
+	lastReplacementTime time.Time
 	// lastFullTimes holds, by slot, when a member was last full.
 	lastFullTimes map[int]time.Time
 	// unsurveyedSlots holds the members that may have lost shares since all surveys were last complete.

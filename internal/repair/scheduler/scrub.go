@@ -3,6 +3,7 @@ package scheduler
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/repair/planner"
@@ -29,6 +30,9 @@ const (
 // RunBatch runs the jobs of the Scrubber's batch under the operator's limits, and returns the first failure. A check counts as much as
 // the rebuild of its ranges on one server. Its *repair.MismatchError names only the holders that two attempts with different dealers named.
 func (s *Scheduler) RunBatch(ctx context.Context, batch *planner.Batch) error {
+	if batch.Kind == planner.Replacement && batch.Targets[0].Group == s.group {
+		s.withLock(func() { s.lastReplacementTime = time.Now() })
+	}
 	run := s.newBatchRun(ctx, batch, nil)
 	s.startJobs(run)
 	return run.waitForJobs()
