@@ -64,6 +64,9 @@ type script struct {
 	isFull               bool
 	// hasOtherShare makes the comparison with the successor fail.
 	hasOtherShare bool
+	// committedLength is that of shareID, as if it were an extent. isRestored protects its upload epoch.
+	committedLength int64
+	isRestored      bool
 	// placement, unless 0, replaces successorPlacement.
 	placement topology.PlacementID
 	// whileInTransit, if set, is called after a classification has read state.
@@ -128,7 +131,11 @@ func (f *fixture) getSweepInterval() time.Duration {
 }
 
 func (f *fixture) GetCachedMap() *topology.Map {
-	return &topology.Map{FirstOpenEpoch: firstOpenEpoch, Placements: []topology.Placement{{ID: f.script.Load().getPlacement(), Groups: []topology.GroupID{5, 1, 2, 3, 4}}}}
+	current := f.script.Load()
+	return &topology.Map{
+		FirstOpenEpoch: firstOpenEpoch, RestoreEpoch: firstOpenEpoch, HasProtectedShares: current.isRestored,
+		Placements: []topology.Placement{{ID: current.getPlacement(), Groups: []topology.GroupID{5, 1, 2, 3, 4}}},
+	}
 }
 
 func (f *fixture) ListDeadSegments(_ context.Context, _ topology.GroupID, cursor uint64) (*catalog.DeadLogPage, error) {
@@ -143,7 +150,7 @@ func (f *fixture) ClassifyShares(_ context.Context, _ topology.GroupID, shares [
 		f.asked.Store(share.ID, true)
 		statement := catalog.Statement{ID: share.ID, State: catalog.ShareLive}
 		if share.ID == shareID {
-			statement.State, statement.Placement = current.state, current.getPlacement()
+			statement.State, statement.Placement, statement.ShareLength = current.state, current.getPlacement(), current.committedLength
 		} else if current.areOthersMoved {
 			statement.State, statement.Placement = catalog.ShareMovedAway, current.getPlacement()
 		}
@@ -177,6 +184,9 @@ func (f *fixture) compareShares(_ context.Context, _ topology.PlacementID, succe
 	current := f.script.Load()
 	if current.whileComparing != nil {
 		current.whileComparing()
+	}
+	if length, exists := lengths[shareID]; exists && length != cmp.Or(current.committedLength, segment.KeyBlockSize) {
+		f.Errorf("the comparison covers %d bytes", length)
 	}
 	if current.hasOtherShare || successor != (topology.ServerID{Group: 5}) {
 		return nil
@@ -265,6 +275,27 @@ func TestComparisonHoldsForOnePlacement(t *testing.T) {
 		f.requireState(stored)
 		require.EqualValues(t, 1, f.CountRegisteredShares())
 	})
+}
+
+func TestShareThatExceedsItsRestoredLengthIsKeptUntilTheRelease(t *testing.T) {
+	for state, expected := range map[catalog.ShareState]string{catalog.ShareLive: stored, catalog.ShareMovedAway: erased} {
+		runFixture(t, func(f *fixture) {
+			restored := script{state: state, verified: []uint8{0}, committedLength: segment.KeyBlockSize - 8, isRestored: true}
+			f.script.Store(&restored)
+			f.restartCollector()
+			time.Sleep(3 * f.getSweepInterval())
+			f.requireState(stored)
+			buckets, _ := f.ListProtectedBuckets(BarrierID{})
+			require.Equal(t, []string{descriptor.Bucket}, buckets)
+
+			released := restored
+			released.isRestored = false
+			f.applyScript(released, time.Minute)
+			f.requireState(expected)
+			buckets, _ = f.ListProtectedBuckets(BarrierID{})
+			require.Empty(t, buckets)
+		})
+	}
 }
 
 func TestShareOfAnUnfinishedWriteIsNotRegistered(t *testing.T) {
