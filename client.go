@@ -55,8 +55,8 @@ type Client struct {
 	catalogAdmission transfer.Admission
 	// knownBuckets holds the names of buckets that existed when last written to.
 	knownBuckets sync.Map
-	// writeOnlyUploads holds the metadata of the uploads that this client created without the read grant.
-	writeOnlyUploads *lru.Cache[Upload, Metadata]
+	// createdUploads holds the metadata of the uploads that this client created.
+	createdUploads *lru.Cache[Upload, Metadata]
 	// sentCompletions maps Completion.PartsHash to PartIDsHash for the completions that this client has sent.
 	sentCompletions *lru.Cache[partListHash, partListHash]
 }
@@ -89,7 +89,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	if err != nil {
 		return nil, err
 	}
-	writeOnlyUploads, _ := lru.New[Upload, Metadata](maxWriteOnlyUploadCount) // Fails only for a size below 1.
+	createdUploads, _ := lru.New[Upload, Metadata](maxCreatedUploadCount) // Fails only for a size below 1.
 	sentCompletions, _ := lru.New[partListHash, partListHash](maxSentCompletionCount)
 	engine := transfer.NewEngine(transfer.Options{
 		Transport: connections.Transport, Timeout: timeout,
@@ -99,8 +99,8 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	return &Client{
 		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader, connections, source),
 		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
-		dialer:           download.NewEarlyDialer(connections, settings.Zone),
-		writeOnlyUploads: writeOnlyUploads, sentCompletions: sentCompletions,
+		dialer:         download.NewEarlyDialer(connections, settings.Zone),
+		createdUploads: createdUploads, sentCompletions: sentCompletions,
 	}, nil
 }
 
@@ -108,6 +108,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 // repairing them, and closes every connection. End all operations first.
 func (c *Client) Close() error {
 	c.versions.Close()
+	c.uploader.Close()
 	c.engine.Drain(c.cluster)
 	c.cluster.Close()
 	return nil

@@ -41,25 +41,36 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	c.writeOnlyUploads.Remove(upload)
+	c.forgetUpload(upload)
 	return newObjectInfo(upload.Bucket, upload.Key, *summary), nil
 }
 
 // commitParts writes the head segment, which seals the metadata and the list of parts, and commits it.
 func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInfo, options CompleteOptions) (*catalog.VersionSummary, error) {
-	metadata, err := c.ReadUploadMetadata(ctx, upload)
+	c.uploader.CloseExtent(upload.toCatalog())
+	// The commit verifies what this client remembers of the upload.
+	var err error
+	metadata, isKept := c.createdUploads.Get(upload)
+	if !isKept {
+		metadata, err = c.ReadUploadMetadata(ctx, upload)
+	}
 	if err == nil {
 		metadata, err = mergeMetadata(metadata, options.Metadata)
 	}
 	if err != nil {
 		return nil, err
 	}
-	records, err := c.resolveParts(ctx, upload, parts)
+	resolved, err := c.ResolveParts(ctx, upload, parts)
 	if err != nil {
 		return nil, err
 	}
+	records := convertSlice(resolved, func(part PartInfo) catalog.Part { return part.source.record })
 	for _, record := range records[:len(records)-1] {
 		if record.GetSize() < options.MinPartSize {
+			// A replaced part or an ended upload is the more precise error.
+			if _, err := c.findListedParts(ctx, upload, parts); err != nil {
+				return nil, err
+			}
 			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.GetNumber(), record.GetSize(), options.MinPartSize)
 		}
 	}
@@ -83,13 +94,27 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 			summary, err = c.cluster.Catalog.CompleteUpload(ctx, request)
 			return err
 		},
-	}, trailer, nil)
+	}, trailer)
 	return summary, err
 }
 
-// resolveParts returns the catalog's record of each of parts, verified against its PartID.
-func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartInfo) ([]catalog.Part, error) {
-	records := make([]catalog.Part, 0, len(parts))
+// ResolveParts completes parts, of which only Number and ID must be set, in ascending order of number. It fails with ErrInvalidPart
+// if one is not stored. It needs no request if this client has stored them all, and then does not notice that another has replaced one.
+func (c *Client) ResolveParts(ctx context.Context, upload Upload, parts []PartInfo) ([]PartInfo, error) {
+	resolved := make([]PartInfo, len(parts))
+	for index, part := range parts {
+		record := c.uploader.FindPart(upload.toCatalog(), part.Number, catalog.Tag(part.ID))
+		if record == nil {
+			return c.findListedParts(ctx, upload, parts)
+		}
+		resolved[index] = newPartInfo(upload, *record)
+	}
+	return resolved, nil
+}
+
+// findListedParts returns the catalog's record of each of parts, verified against its PartID.
+func (c *Client) findListedParts(ctx context.Context, upload Upload, parts []PartInfo) ([]PartInfo, error) {
+	records := make([]PartInfo, 0, len(parts))
 	var listed []PartInfo
 	for _, part := range parts {
 		for len(listed) > 0 && listed[0].Number < part.Number {
@@ -105,7 +130,7 @@ func (c *Client) resolveParts(ctx context.Context, upload Upload, parts []PartIn
 		if len(listed) == 0 || !isSamePart(listed[0], part) {
 			return nil, errcode.New(errcode.InvalidPart, "upload %s has no part %d with ID %s", upload.ID, part.Number, part.ID)
 		}
-		records = append(records, listed[0].source.record)
+		records = append(records, listed[0])
 	}
 	return records, nil
 }

@@ -1,4 +1,4 @@
 package coset
 
-// SetWriteOnlyUploadLimit replaces maxWriteOnlyUploadCount.
-func (c *Client) SetWriteOnlyUploadLimit(count int) { c.writeOnlyUploads.Resize(count) }
+// SetWriteOnlyUploadLimit replaces maxCreatedUploadCount.
+func (c *Client) SetWriteOnlyUploadLimit(count int) { c.createdUploads.Resize(count) }

@@ -44,6 +44,13 @@ func validatePage(bucket string, limit int, keyParts ...string) error {
 	return catalog.ValidateBucketName(bucket)
 }
 
+func getMetadataSize(metadata Metadata) (size int) {
+	for name, value := range metadata {
+		size += len(name) + len(value)
+	}
+	return size
+}
+
 // mergeMetadata returns base with the entries of additions, and checks its size. It modifies neither.
 func mergeMetadata(base, additions Metadata) (Metadata, error) {
 	merged := base
@@ -52,11 +59,7 @@ func mergeMetadata(base, additions Metadata) (Metadata, error) {
 		maps.Copy(merged, base)
 		maps.Copy(merged, additions)
 	}
-	size := 0
-	for name, value := range merged {
-		size += len(name) + len(value)
-	}
-	if size > MaxMetadataSize {
+	if size := getMetadataSize(merged); size > MaxMetadataSize {
 		return nil, errcode.New(errcode.Invalid, "metadata of %d bytes exceeds the limit of %d", size, MaxMetadataSize)
 	}
 	return merged, nil

@@ -3,24 +3,22 @@ package coset
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"encoding/binary"
 	"hash"
-	"io"
 	"maps"
-	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 const (
-	uploadTimeSize = 7
-	// maxWriteOnlyUploadCount limits the unfinished uploads whose metadata a client keeps because it cannot read it back.
-	maxWriteOnlyUploadCount = 4096
+	// A client keeps the metadata of its last maxCreatedUploadCount uploads, which saves their completions two round trips. If it
+	// could read the metadata back, it keeps at most maxKeptMetadataSize bytes of each.
+	maxCreatedUploadCount = 4096
+	maxKeptMetadataSize   = 1 << 10
 )
 
 func (c *Client) canRead(bucket string) bool { return c.cluster.Credentials.GetSelf().CanRead(bucket) }
@@ -54,44 +52,20 @@ func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 // CreateUpload starts a multipart upload, whose parts may be sent in any order and by several clients.
 // Without the read grant, only this client can complete it. An upload that is neither completed nor aborted expires.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
-	upload := Upload{Bucket: bucket, Key: key}
-	// The ID starts with the time in microseconds, so that the uploads of one key are listed in the order of their creation.
-	binary.BigEndian.PutUint64(upload.ID[:], uint64(time.Now().UnixMicro())<<8)
-	rand.Read(upload.ID[uploadTimeSize:])
+	upload := Upload{Bucket: bucket, Key: key, ID: upload.NewUploadID()}
 	err := c.writeSegment(ctx, writeRequest{
 		Bucket: bucket, Binding: upload.newBinding(segment.RoleUploadMetadata, 0), Input: bytes.NewReader(nil),
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
 			return c.cluster.Catalog.CreateUpload(ctx, catalog.CreateUploadRequest{Key: key, Metadata: written})
 		},
-	}, transfer.Trailer{Metadata: metadata}, nil)
+	}, transfer.Trailer{Metadata: metadata})
 	if err != nil {
 		return Upload{}, err
 	}
-	if !c.canRead(bucket) {
-		c.writeOnlyUploads.Add(upload, maps.Clone(metadata))
+	if !c.canRead(bucket) || getMetadataSize(metadata) <= maxKeptMetadataSize {
+		c.createdUploads.Add(upload, maps.Clone(metadata))
 	}
 	return upload, nil
-}
-
-// PutPart stores data as the part with the given number, as durably as Put. It replaces an earlier
-// part with that number.
-func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io.Reader, options PartOptions) (PartInfo, error) {
-	if number < 1 || number > MaxPartNumber {
-		return PartInfo{}, errcode.New(errcode.Invalid, "part number is %d; expected 1 to %d", number, MaxPartNumber)
-	}
-	var part *catalog.Part
-	err := c.writeSegment(ctx, writeRequest{
-		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
-		MinDimension: options.minDimension,
-		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			part, err = c.cluster.Catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: upload.Key, Part: written})
-			return err
-		},
-	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
-	if err != nil {
-		return PartInfo{}, err
-	}
-	return newPartInfo(upload, *part), nil
 }
 
 // AbortUpload frees the parts of an unfinished upload.
@@ -101,9 +75,15 @@ func (c *Client) AbortUpload(ctx context.Context, upload Upload) error {
 	}
 	err := runCatalog(ctx, c, c.cluster.Catalog.AbortUpload, upload.toCatalog())
 	if err == nil {
-		c.writeOnlyUploads.Remove(upload)
+		c.forgetUpload(upload)
 	}
 	return err
+}
+
+// forgetUpload follows the end of an upload.
+func (c *Client) forgetUpload(upload Upload) {
+	c.createdUploads.Remove(upload)
+	c.uploader.EndUpload(upload.toCatalog())
 }
 
 // ListParts returns at most limit parts with a number above startAfter. A limit of 0 means MaxPageSize.
@@ -147,7 +127,7 @@ func (c *Client) getUpload(ctx context.Context, upload Upload) (*catalog.Upload,
 // ReadUploadMetadata returns the metadata that CreateUpload stored for an unfinished upload.
 func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadata, error) {
 	// A concurrent completion removes the entry only after the catalog has recorded it.
-	metadata, isKept := c.writeOnlyUploads.Get(upload)
+	metadata, isKept := c.createdUploads.Get(upload)
 	record, err := c.getUpload(ctx, upload)
 	if err != nil {
 		return nil, err

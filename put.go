@@ -22,18 +22,20 @@ import (
 // servers that accepted it; the latter needs the bucket's read grant.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
 	var summary *catalog.VersionSummary
-	err := c.writeSegment(ctx, writeRequest{
+	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {
+		if request.Condition = options.toCatalog(); !options.StartedAt.IsZero() {
+			request.WriteDuration = time.Since(options.StartedAt)
+		}
+		summary, err = c.cluster.Catalog.Commit(ctx, request)
+		return err
+	}}
+	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.rewriteDimension,
-		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			request := catalog.CommitRequest{Key: key, Head: written, Condition: options.toCatalog()}
-			if !options.StartedAt.IsZero() {
-				request.WriteDuration = time.Since(options.StartedAt)
-			}
-			summary, err = c.cluster.Catalog.Commit(ctx, request)
-			return err
-		},
-	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata)
+	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(head writeRequest) error {
+		request.WriteRequest = head
+		return c.uploader.WriteObject(ctx, request)
+	})
 	if err != nil {
 		return ObjectInfo{}, err
 	}
@@ -59,8 +61,14 @@ func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {
 // writeRequest is for the methods whose parameter upload hides the package.
 type writeRequest = upload.WriteRequest
 
-// writeSegment checks a write before it sends any share, and seals trailer and the trailing metadata after the data.
-func (c *Client) writeSegment(ctx context.Context, request writeRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata) error {
+func (c *Client) writeSegment(ctx context.Context, request writeRequest, trailer transfer.Trailer) error {
+	return c.runWrite(ctx, request, trailer, nil, func(request writeRequest) error { return c.uploader.WriteSegment(ctx, request) })
+}
+
+// runWrite checks a write before it sends any share, and calls write with a request that seals trailer and the trailing metadata.
+func (c *Client) runWrite(
+	ctx context.Context, request writeRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata, write func(writeRequest) error,
+) error {
 	if _, err := mergeMetadata(trailer.Metadata, nil); err != nil {
 		return err
 	}
@@ -73,7 +81,7 @@ func (c *Client) writeSegment(ctx context.Context, request writeRequest, trailer
 		}
 		return trailer, err
 	})
-	err := c.uploader.WriteSegment(ctx, request)
+	err := write(request)
 	if request.Binding.Role == segment.RoleObject {
 		// The next read would prefetch the old version in vain.
 		c.versions.Remove(request.Bucket, request.Binding.Key)

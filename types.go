@@ -3,6 +3,7 @@ package coset
 import (
 	"encoding/hex"
 	"fmt"
+	"io"
 	"time"
 )
 
@@ -126,6 +127,8 @@ type PutOptions struct {
 	// GetTrailingMetadata, if set, is called after the reader has returned
 	// io.EOF. Its entries, such as checksums, are added to Metadata.
 	GetTrailingMetadata func() Metadata
+	// Hash, if set, gets the data once and in order, before GetTrailingMetadata is called. It runs beside the transfer, and must not fail.
+	Hash io.Writer
 	// SizeHint is the expected size in bytes, or 0 if unknown. It only sizes buffers.
 	SizeHint int64
 	// StartedAt, unless zero, is the start of ObjectInfo.WriteDuration by this machine's clock.
@@ -137,6 +140,8 @@ type PartOptions struct {
 	Metadata            Metadata
 	GetTrailingMetadata func() Metadata
 	SizeHint            int64
+	// MD5SizeLimit, if positive, prepares ComputeUploadMD5 for an upload of up to that many bytes. A part may then wait for earlier ones.
+	MD5SizeLimit int64
 
 	minDimension int
 }

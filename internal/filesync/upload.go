@@ -36,17 +36,17 @@ func (u *Uploader) PutReader(ctx context.Context, source io.Reader, target objec
 	return nil
 }
 
-// prepareOptions returns options that seal defaults, the user's metadata, and the checksums of what is written to hashes.
-func (u *Uploader) prepareOptions(defaults coset.Metadata) (options coset.PutOptions, hashes localfs.ContentHashes) {
-	options, hashes = u.Options, localfs.ContentHashes{metadata.ContentMD5Name: md5.New()}
+// prepareOptions returns options that seal defaults, the user's metadata, and the checksums of the data.
+func (u *Uploader) prepareOptions(defaults coset.Metadata) coset.PutOptions {
+	options, hashes := u.Options, localfs.ContentHashes{metadata.ContentMD5Name: md5.New()}
 	if u.sealsSHA256 {
 		hashes[metadata.SHA256Name] = sha256.New()
 	}
-	options.Metadata, options.GetTrailingMetadata = defaults, hashes.GetMetadata
+	options.Metadata, options.Hash, options.GetTrailingMetadata = defaults, hashes, hashes.GetMetadata
 	maps.Copy(options.Metadata, u.Options.Metadata)
 	// These placeholders count toward the limit of the metadata before any data is sent.
 	maps.Copy(options.Metadata, hashes.GetMetadata())
-	return options, hashes
+	return options
 }
 
 func (u *Uploader) putRegularFile(ctx context.Context, file *localfs.InputFile, target objectpath.Path, progress *Progress) error {
@@ -63,8 +63,8 @@ func (u *Uploader) putRegularFile(ctx context.Context, file *localfs.InputFile, 
 	if err != nil {
 		return err
 	}
-	options, hashes := u.prepareOptions(coset.Metadata{metadata.ModeName: metadata.FormatMode(file.Info.Mode())})
-	input.Source, input.Hashes = source, hashes
+	options := u.prepareOptions(coset.Metadata{metadata.ModeName: metadata.FormatMode(file.Info.Mode())})
+	input.Source = source
 	if _, err := u.Client.Put(ctx, target.Bucket, target.Key, input, options); err != nil {
 		return err
 	}
@@ -79,8 +79,7 @@ func (u *Uploader) putStream(ctx context.Context, stream *progressReader, target
 	// never commits, so the command may leave it behind.
 	result := make(chan error, 1)
 	go func() {
-		options, hashes := u.prepareOptions(coset.Metadata{})
-		_, err := u.Client.Put(ctx, target.Bucket, target.Key, io.TeeReader(stream, hashes), options)
+		_, err := u.Client.Put(ctx, target.Bucket, target.Key, stream, u.prepareOptions(coset.Metadata{}))
 		result <- err
 	}()
 	for {

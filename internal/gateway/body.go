@@ -29,7 +29,7 @@ type bodyReader struct {
 }
 
 func (r *request) newBodyReader() bodyReader {
-	return bodyReader{r.reportProgress(r.Body), http.NewResponseController(r.writer)}
+	return bodyReader{r.Body, http.NewResponseController(r.writer)}
 }
 
 func (r bodyReader) Read(p []byte) (int, error) {

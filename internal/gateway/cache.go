@@ -30,11 +30,10 @@ type caches struct {
 	// versionHashers serves the versions that have no sealed MD5.
 	versionHashers cache[versionKey, *versionHasher]
 	// uploads and parts let CompleteMultipartUpload verify checksums without reading each part's metadata.
-	uploads       cache[coset.Upload, uploadSettings]
-	parts         cache[coset.PartID, coset.Metadata]
-	uploadHashers cache[coset.Upload, *uploadHasher]
-	recentWrites  cache[recentWriteKey, recentWrite]
-	corsRules     cache[string, []coset.CORSRule]
+	uploads      cache[coset.Upload, uploadSettings]
+	parts        cache[coset.PartID, coset.Metadata]
+	recentWrites cache[recentWriteKey, recentWrite]
+	corsRules    cache[string, []coset.CORSRule]
 }
 
 type versionKey struct {
@@ -55,7 +54,6 @@ func newCaches(options Options) *caches {
 	c := &caches{
 		uploads:        newCache[coset.Upload, uploadSettings](uploadCacheSize, uploadCacheLifetime),
 		parts:          newCache[coset.PartID, coset.Metadata](partCacheSize, uploadCacheLifetime),
-		uploadHashers:  newCache[coset.Upload, *uploadHasher](uploadHasherCacheSize, uploadCacheLifetime),
 		versionHashers: newCache[versionKey, *versionHasher](int(options.MemoryLimit/memoryPerVersionHasher), uploadCacheLifetime),
 		recentWrites:   newCache[recentWriteKey, recentWrite](recentWriteCount, recentWriteLifetime),
 		corsRules:      newCache[string, []coset.CORSRule](corsCacheSize, corsCacheLifetime),
@@ -86,12 +84,6 @@ func (c cache[Key, Value]) get(key Key) (value Value, ok bool) {
 func (c cache[Key, Value]) add(key Key, value Value) {
 	if c.entries != nil {
 		c.entries.Add(key, value)
-	}
-}
-
-func (c cache[Key, Value]) removeEntry(key Key) {
-	if c.entries != nil {
-		c.entries.Remove(key)
 	}
 }
 

@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
 	"github.com/tinmoor/coset/internal/gateway/admission"
@@ -84,8 +82,6 @@ type Gateway struct {
 	connections *httpserver.ConnectionTable
 	digestSeed  maphash.Seed
 
-	backgroundHashes *errgroup.Group
-
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *admission.Budget
 	longDownloadCount       atomic.Int64
@@ -111,11 +107,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	connectionLimit := int(min(maxConnectionCount, options.MemoryLimit/memoryPerConnection))
-	backgroundHashes := new(errgroup.Group)
-	backgroundHashes.SetLimit(maxBackgroundHashCount)
 	return &Gateway{
-		backgroundHashes: backgroundHashes,
-
 		keys:        keys,
 		signIn:      sts.NewService(keys),
 		accessLog:   accesslog.Log{Records: options.AccessLog, File: options.AccessLogFile, Starts: options.Logger},

@@ -3,7 +3,6 @@ package gateway
 import (
 	"encoding/xml"
 	"errors"
-	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -30,7 +29,7 @@ func (r *request) runWithKeepAlive(run func() error) error {
 	if r.findsErrorAfterStatusOK() || strings.Contains(r.UserAgent(), "aws-sdk-") {
 		delay = keepAliveInterval
 	}
-	return r.recordErrorAfterPadding(runWithPeriodicCall(run, delay, r.sendPadding))
+	return r.recordErrorAfterPadding(runWithPeriodicCall(run, delay, keepAliveInterval, r.sendPadding))
 }
 
 // runWithCompletionKeepAlive is runWithKeepAlive that withholds the status as long as the client waits for it, because a header
@@ -40,23 +39,20 @@ func (r *request) runWithCompletionKeepAlive(run func() error) error {
 	case r.isFromHtslib(): // It has no timeout.
 		return run()
 	case r.isFromBotocore():
-		return runWithPeriodicCall(run, interimResponseInterval, func() error {
-			sendInterimResponse(r.writer)
-			return nil
-		})
+		return r.runWithUploadKeepAlive(run)
 	case r.getProgram() == arrowProgram:
-		return runWithPeriodicCall(run, keepAliveInterval, r.sendPadding)
+		return runWithPeriodicCall(run, keepAliveInterval, keepAliveInterval, r.sendPadding)
 	default:
-		return runWithPeriodicCall(run, unknownClientKeepAliveDelay, r.sendPadding)
+		return runWithPeriodicCall(run, unknownClientKeepAliveDelay, keepAliveInterval, r.sendPadding)
 	}
 }
 
-// runWithPeriodicCall calls run. Meanwhile it calls send after delay, and then at keepAliveInterval until that fails.
-func runWithPeriodicCall(run func() error, delay time.Duration, send func() error) error {
+// runWithPeriodicCall calls run. Meanwhile it calls send after delay, and then at interval until that fails.
+func runWithPeriodicCall(run func() error, delay, interval time.Duration, send func() error) error {
 	stopping, stopped := make(chan struct{}), make(chan struct{})
 	go func() {
 		defer close(stopped)
-		for ; ; delay = keepAliveInterval {
+		for ; ; delay = interval {
 			select {
 			case <-stopping:
 				return
@@ -103,35 +99,23 @@ func (r *request) flushBodyText(padding string) error {
 // interimResponseInterval is well below botocore's read timeout of 60 seconds.
 const interimResponseInterval = 10 * time.Second
 
-// progressReader sends "100 Continue" again while a request body is being consumed.
-//
-// The kernel's buffers take megabytes of each upload at once, and the client's timeout for the response starts then.
-// On a slow link, ten parallel parts need minutes to leave those buffers, so the client would send each of them again.
-type progressReader struct {
-	body         io.Reader
-	writer       http.ResponseWriter
-	responseTime time.Time
-}
-
 func (r *request) isFromBotocore() bool {
 	return strings.Contains(r.UserAgent(), "Botocore") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
 
-// reportProgress wraps body for botocore, and so the AWS CLI, which skips any number of interim responses. Other clients limit them.
-func (r *request) reportProgress(body io.Reader) io.Reader {
+// runWithUploadKeepAlive calls run, which stores the request's body. Meanwhile it repeats "100 Continue" for botocore, and so the AWS CLI,
+// which skips any number of interim responses. Other clients limit them.
+//
+// The kernel and the gateway buffer megabytes of each upload, and the client's timeout for the response starts then.
+// On a slow link, ten parallel parts need minutes to leave those buffers, so the client would send each of them again.
+func (r *request) runWithUploadKeepAlive(run func() error) error {
 	if !r.isFromBotocore() {
-		return body
+		return run()
 	}
-	return &progressReader{body, r.writer, time.Now()}
-}
-
-func (r *progressReader) Read(destination []byte) (int, error) {
-	count, err := r.body.Read(destination)
-	if time.Since(r.responseTime) >= interimResponseInterval {
-		r.responseTime = time.Now()
+	return runWithPeriodicCall(run, interimResponseInterval, interimResponseInterval, func() error {
 		sendInterimResponse(r.writer)
-	}
-	return count, err
+		return nil
+	})
 }
 
 func sendInterimResponse(writer http.ResponseWriter) {

@@ -63,6 +63,27 @@ func findMD5(metadata coset.Metadata) []byte {
 	return nil
 }
 
+// addUploadMD5 adds the MD5 of parts to the metadata of a completion, unless the object inherits one, or the gateway would have to read
+// back a part and may not. addMissingMD5 serves the latter.
+func (g *Gateway) addUploadMD5(r *request, upload coset.Upload, parts []coset.PartInfo, metadata coset.Metadata) error {
+	var size int64
+	for _, part := range parts {
+		size += part.Size
+	}
+	if metadata[s3metadata.ContentMD5Name] != "" || size > g.options.MD5SizeLimit {
+		return nil
+	}
+	return r.runWithCompletionKeepAlive(func() error {
+		digest, err := g.client.ComputeUploadMD5(r.Context(), upload, parts)
+		if err == nil {
+			metadata[s3metadata.ContentMD5Name] = base64.StdEncoding.EncodeToString(digest)
+		} else if errors.Is(err, coset.ErrPermission) {
+			return nil
+		}
+		return err
+	})
+}
+
 // versionHasher holds the MD5 of the first bytes of a version, so that a repeated request continues where its client gave up.
 type versionHasher struct {
 	// lock protects the other fields.

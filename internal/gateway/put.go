@@ -26,7 +26,11 @@ func (g *Gateway) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
-	info, err := g.storeObject(r, body, metadata, algorithm, coset.VersionID{})
+	var info coset.ObjectInfo
+	err = r.runWithUploadKeepAlive(func() (err error) {
+		info, err = g.storeObject(r, body, metadata, algorithm, coset.VersionID{})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -57,8 +61,10 @@ func (g *Gateway) storeObject(
 	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
+	options := coset.PutOptions{Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length), StartedAt: r.startedAt}
+	options.GetTrailingMetadata = func() coset.Metadata { return collectObjectChecksums(data, algorithm) }
 	if isWithinMD5Limit && metadata[s3metadata.ContentMD5Name] == "" {
-		data.AddAlgorithm(checksum.MD5)
+		options.Hash = data.AddExternalAlgorithm(checksum.MD5)
 	}
 	input, digest := io.Reader(data), g.newContentDigest()
 	if mayBeWriteOnce {
@@ -67,10 +73,7 @@ func (g *Gateway) storeObject(
 	var info coset.ObjectInfo
 	switch {
 	case existing == nil:
-		info, err = g.client.Put(r.Context(), r.bucket, r.key, input, coset.PutOptions{
-			Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length), StartedAt: r.startedAt,
-			GetTrailingMetadata: func() coset.Metadata { return collectObjectChecksums(data, algorithm) },
-		})
+		info, err = g.client.Put(r.Context(), r.bucket, r.key, input, options)
 	case length >= 0 && length != existing.Size:
 		return info, errWriteOnce
 	default:

@@ -24,11 +24,7 @@ const (
 	memoryPerIdleConnection = 256_000
 )
 
-type (
-	connectionKey struct{}
-	// serverContextKey selects a context that ends with Serve.
-	serverContextKey struct{}
-)
+type connectionKey struct{}
 
 // Serve handles connections from listener, a TCP listener with or without TLS, until ctx ends.
 // It then gives running requests shutdownTimeout to finish. It resets the others, and waits until they are logged.
@@ -47,10 +43,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
 			return context.WithValue(ctx, connectionKey{}, connection)
 		},
-		ConnState: g.connections.UpdateState,
-		BaseContext: func(net.Listener) context.Context {
-			return context.WithValue(requestContext, serverContextKey{}, requestContext)
-		},
+		ConnState:   g.connections.UpdateState,
+		BaseContext: func(net.Listener) context.Context { return requestContext },
 	}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(laterequest.NewListener(listener, g.options.Logger)) }()

@@ -150,7 +150,12 @@ func (g *Gateway) uploadPart(r *request) error {
 	if err != nil {
 		return err
 	}
-	part, value, err := g.storePart(r, body, algorithm, coset.Metadata{})
+	var part coset.PartInfo
+	var value checksum.Value
+	err = r.runWithUploadKeepAlive(func() (err error) {
+		part, value, err = g.storePart(r, body, algorithm, coset.Metadata{})
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -184,18 +189,16 @@ func (g *Gateway) storePart(
 		data.AddAlgorithm(algorithm)
 	}
 	getChecksums := func() coset.Metadata { return s3metadata.CollectChecksums(data, algorithms...) }
-	part, err = g.client.PutPart(r.Context(), upload, number, data, coset.PartOptions{
-		Metadata: metadata, GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength()),
-	})
-	if err != nil {
+	options := coset.PartOptions{Metadata: metadata, GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength())}
+	// A copy usually inherits the MD5 of its source.
+	if !hasSourceMD5(metadata) && options.SizeHint <= g.options.MD5SizeLimit {
+		options.MD5SizeLimit = g.options.MD5SizeLimit
+	}
+	if part, err = g.client.PutPart(r.Context(), upload, number, data, options); err != nil {
 		return part, value, err
 	}
 	maps.Copy(metadata, getChecksums())
 	g.caches.parts.add(part.ID, metadata)
-	// A copy usually inherits the MD5 of its source.
-	if !hasSourceMD5(metadata) && part.Size <= g.options.MD5SizeLimit {
-		g.startHashingParts(r, upload)
-	}
 	return part, data.GetValue(cmp.Or(sentAlgorithm, settings.checksum.algorithm)), nil
 }
 
@@ -207,7 +210,6 @@ func (g *Gateway) abortUpload(r *request) error {
 	if err := g.client.AbortUpload(r.Context(), upload); err != nil {
 		return err
 	}
-	g.caches.uploadHashers.removeEntry(upload)
 	r.writeStatus(http.StatusNoContent)
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -159,7 +158,7 @@ type storedParts struct {
 // verifyCompletion returns the object's checksum, if it has one, and the sources of its copied parts. It reads no part's contents.
 func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed completion) (value checksum.Value, copied copiedParts, err error) {
 	var stored storedParts
-	if stored.parts, err = g.findStoredParts(r.Context(), upload, listed.parts); err != nil {
+	if stored.parts, err = g.client.ResolveParts(r.Context(), upload, listed.parts); err != nil {
 		return value, copied, err
 	}
 	copy(listed.parts, stored.parts)
@@ -233,24 +232,4 @@ func verifyListedParts(listed completion, stored storedParts, algorithm *checksu
 		size += part.Size
 	}
 	return checksums, size, nil
-}
-
-// findStoredParts returns the catalog's record of each listed part.
-func (g *Gateway) findStoredParts(ctx context.Context, upload coset.Upload, listed []coset.PartInfo) ([]coset.PartInfo, error) {
-	found := make([]coset.PartInfo, len(listed))
-	var page coset.PartPage
-	for i, part := range listed {
-		if len(page.Parts) == 0 || page.Parts[len(page.Parts)-1].Number < part.Number {
-			var err error
-			if page, err = g.client.ListParts(ctx, upload, part.Number-1, coset.MaxPageSize); err != nil {
-				return nil, err
-			}
-		}
-		index, ok := slices.BinarySearchFunc(page.Parts, part.Number, func(stored coset.PartInfo, number int) int { return stored.Number - number })
-		if !ok || page.Parts[index].ID != part.ID {
-			return nil, s3error.InvalidPart.Errorf("Part %d was not uploaded, or has another ETag.", part.Number)
-		}
-		found[i] = page.Parts[index]
-	}
-	return found, nil
 }

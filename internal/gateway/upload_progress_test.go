@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,12 +23,10 @@ func TestSlowUploadKeepsBotocoreWaiting(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			writer := new(statusRecorder)
 			r := &request{Request: &http.Request{Header: http.Header{"User-Agent": {userAgent}}}, writer: writer}
-			body := r.reportProgress(strings.NewReader("1234567"))
-			for range 7 {
-				time.Sleep(interimResponseInterval / 2)
-				_, err := body.Read(make([]byte, 1))
-				require.NoError(t, err)
-			}
+			require.NoError(t, r.runWithUploadKeepAlive(func() error {
+				time.Sleep(7 * interimResponseInterval / 2)
+				return nil
+			}))
 			require.Equal(t, expected, writer.statuses, userAgent)
 		})
 	}

@@ -35,8 +35,6 @@ func (h ContentHashes) GetMetadata() coset.Metadata {
 type VerifiedReader struct {
 	file   *InputFile
 	Source io.ReadSeeker
-	// Hashes receive the bytes of the current pass.
-	Hashes ContentHashes
 
 	digest *xxh3.Hasher
 	// expectedSum is nil until a pass has ended.
@@ -49,16 +47,12 @@ func NewVerifiedReader(file *InputFile, source io.ReadSeeker) *VerifiedReader {
 
 func (r *VerifiedReader) Seek(offset int64, whence int) (int64, error) {
 	r.digest.Reset()
-	for _, digest := range r.Hashes {
-		digest.Reset()
-	}
 	return r.Source.Seek(offset, whence)
 }
 
 func (r *VerifiedReader) Read(data []byte) (int, error) {
 	count, err := r.Source.Read(data)
 	_, _ = r.digest.Write(data[:count])
-	_, _ = r.Hashes.Write(data[:count])
 	if errors.Is(err, io.EOF) {
 		sum := r.digest.Sum128()
 		if r.expectedSum != nil && sum != *r.expectedSum {

@@ -44,6 +44,8 @@ type Budget struct {
 	peakBytes     atomic.Int64
 	transferCount atomic.Int64
 	queue         reservationQueue
+	// earlyBytes counts the pieces that wait for earlier parts; see TryAddEarlyBytes.
+	earlyBytes, earlyRefusalTime atomic.Int64
 	// backoffEnd is the time before which no transfer waits for a full batch.
 	backoffEnd atomic.Int64
 }

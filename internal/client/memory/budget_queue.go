@@ -28,6 +28,8 @@ const (
 	ShareReservation ReservationKind = iota
 	// HeadReservation is for the start of a stream; see bufferHead in package upload.
 	HeadReservation
+	// PieceReservation is for the plaintext of a piece, which its commit frees; see budget_pieces.go.
+	PieceReservation
 	// fullBatchReservation is for a whole batch; see WaitForFullBatch. Callers free it, so its wait has a timeout.
 	fullBatchReservation
 	reservationKindCount
@@ -117,6 +119,10 @@ func (b *Budget) tryGrant(r *Reservation) bool {
 		if b.usedBytes.Load()+r.ByteCount > b.limitBytes/8*maxFullBatchEighths || !b.TryReserve(r.ByteCount) {
 			return false
 		}
+	case r.Kind == PieceReservation:
+		if !b.tryReservePiece(r.ByteCount) {
+			return false
+		}
 	case r.Kind == ShareReservation && shareBytes == 0 || max(kindBytes, shareBytes) <= guaranteedBytes:
 		b.Reserve(r.ByteCount)
 	case r.Kind == HeadReservation && kindBytes > b.limitBytes/8*maxHeadEighths || !b.TryReserve(r.ByteCount):
@@ -135,7 +141,7 @@ func (b *Budget) grantReservations() {
 	q := &b.queue
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, kind := range [...]ReservationKind{HeadReservation, ShareReservation, fullBatchReservation} {
+	for _, kind := range [...]ReservationKind{HeadReservation, ShareReservation, PieceReservation, fullBatchReservation} {
 		for first := q.waiters[kind].Front(); first != nil && b.tryGrant(first.Value.(*Reservation)); first = q.waiters[kind].Front() {
 			q.wakeLocked(first.Value.(*Reservation))
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -23,6 +24,8 @@ const (
 	// memory divided by backlogDivisor, or minBacklogBytes if that is more.
 	backlogDivisor  = 16
 	minBacklogBytes = 256 << 10
+	// For an extent, the limit is the client's memory divided by extentBacklogDivisor. It costs more to lose a server for all later parts.
+	extentBacklogDivisor = 48
 	// lingerTimeout is how long the messages of a finished attempt may stay in flight.
 	lingerTimeout = 30 * time.Second
 	// The last batch reserves 1/maxCommitCount of the memory until its commit ends, which bounds the concurrent commits.
@@ -33,9 +36,13 @@ const (
 type attempt struct {
 	target
 	uploader *Uploader
-	input    *input
-	encoder  *segment.Encoder
+	code     *mrlrc.Code
+	writeKey *segment.WriteKey
 	signal   chan struct{}
+	// An attempt has either input and encoder, or extent.
+	input   *input
+	encoder *segment.Encoder
+	extent  *extent
 	// record and commitBytes belong to the goroutine that reads the input.
 	record      catalog.SegmentRecord
 	commitBytes int64
@@ -54,34 +61,53 @@ type attempt struct {
 	// Until reconnectDeadline, a failed dial does not drop its server.
 	reconnectDeadline time.Duration
 	hasResentShares   bool
+	// aborted holds the servers that were sent shareapi.Abort.
+	aborted mrlrc.ShareSet
 }
 
-func (u *Uploader) newAttempt(target target, request *WriteRequest, in *input, deadline *writestate.Deadline) (*attempt, error) {
-	code, err := target.config.GetCode(target.dimension)
-	if err != nil {
-		return nil, err
+// newAttempt returns an attempt whose descriptor lacks the nonce until setWriteKey.
+func (u *Uploader) newAttempt(target target, request *WriteRequest, deadline *writestate.Deadline, signal chan struct{}) (*attempt, error) {
+	if target.dimension < request.MinDimension {
+		return nil, errcode.New(errcode.Unavailable, "servers are down, so a write would get dimension %d in place of %d; try again when they are back",
+			target.dimension, request.MinDimension)
 	}
+	code, err := target.config.GetCode(target.dimension)
 	descriptor := segment.Descriptor{
 		Writer: u.credentials.GetSelf().Name, Bucket: request.Bucket,
 		Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
 	}
-	encoder, err := segment.NewEncoder(code, descriptor, target.servers, request.Binding, u.entropy)
+	return &attempt{
+		target: target, uploader: u, code: code, signal: signal, callContext: context.Background(),
+		state: writestate.NewState(target.config, target.dimension, target.recipients, deadline), deadline: deadline,
+		record: catalog.SegmentRecord{
+			Descriptor: descriptor, Placement: target.placement, PartNumber: request.Binding.PartNumber, Upload: request.Binding.Upload,
+		},
+	}, err
+}
+
+func (a *attempt) setWriteKey(key *segment.WriteKey) {
+	a.writeKey, a.record.Descriptor = key, key.GetDescriptor()
+}
+
+func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, in *input, deadline *writestate.Deadline) (*attempt, error) {
+	a, err := u.newAttempt(target, request, deadline, make(chan struct{}, 1))
+	if err == nil {
+		a.encoder, err = segment.NewEncoder(a.code, a.record.Descriptor, target.servers, request.Binding, u.entropy)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return &attempt{
-		target: target, uploader: u, input: in, encoder: encoder, signal: make(chan struct{}, 1), callContext: context.Background(),
-		state: writestate.NewState(target.config, target.dimension, target.recipients, deadline), deadline: deadline,
-		record: catalog.SegmentRecord{
-			Descriptor: encoder.GetDescriptor(), Placement: target.placement,
-			PartNumber: request.Binding.PartNumber, Upload: request.Binding.Upload,
-		},
-	}, nil
+	a.input = in
+	a.setWriteKey(a.encoder.WriteKey)
+	return a, nil
 }
 
-// admitBatch waits until the budget has room for the shares of chunks, and returns their batch.
-func (a *attempt) admitBatch(ctx context.Context, chunks []chunk) (*writeBatch, error) {
-	batch, budget, commitBytes := newWriteBatch(a, chunks), a.uploader.Budget, int64(0)
+// canSpool reports whether the shares are the only copy of the input.
+func (a *attempt) canSpool() bool { return a.input != nil && !a.input.canRewind() }
+
+// admitBatch waits until the budget has room for the shares of batch, and allocates them.
+func (a *attempt) admitBatch(ctx context.Context, batch *writeBatch) error {
+	budget, commitBytes := a.uploader.Budget, int64(0)
 	if batch.isFinal {
 		commitBytes = a.uploader.MemoryLimit / maxCommitCount
 	}
@@ -89,7 +115,7 @@ func (a *attempt) admitBatch(ctx context.Context, chunks []chunk) (*writeBatch, 
 	if budget.Request(reservation, false); !reservation.IsGranted() {
 		if err := a.waitUntil(ctx, reservation, reservation.IsGranted); err != nil {
 			budget.Withdraw(reservation)
-			return nil, err
+			return err
 		}
 	}
 	a.commitBytes = commitBytes
@@ -97,8 +123,10 @@ func (a *attempt) admitBatch(ctx context.Context, chunks []chunk) (*writeBatch, 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.state.AddBatch(&batch.Batch)
-	a.startRenewalsLocked(batch)
-	return batch, nil
+	if a.extent == nil {
+		a.startRenewalsLocked(batch)
+	}
+	return nil
 }
 
 func (a *attempt) removeBatchLocked(batch *writeBatch) {
@@ -151,8 +179,12 @@ func (a *attempt) isReadable() bool {
 func (a *attempt) getWrittenSegment() catalog.WrittenSegment {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	return a.describeSegmentLocked(a.state.ListAcknowledgements())
+}
+
+func (a *attempt) describeSegmentLocked(acknowledgements []topology.DiskID) catalog.WrittenSegment {
 	return catalog.WrittenSegment{
-		Record: a.record, Acknowledgements: a.state.ListAcknowledgements(), HasResentShares: a.hasResentShares, StartMapVersion: a.clusterMap.Version,
+		Record: a.record, Acknowledgements: acknowledgements, HasResentShares: a.hasResentShares, StartMapVersion: a.clusterMap.Version,
 	}
 }
 
@@ -176,8 +208,17 @@ func (a *attempt) finish(isKept bool) {
 	} else {
 		a.cancel()
 	}
-	request := shareapi.AbortRequest{Descriptor: a.record.Descriptor}
-	for index := range a.recipients.Subtract(a.state.GetLive()).Subtract(a.state.GetStored()).All() {
+	a.abortDroppedSharesLocked()
+}
+
+// abortDroppedSharesLocked tells the dropped servers to discard an incomplete share, or to close that of an extent.
+func (a *attempt) abortDroppedSharesLocked() {
+	request, dropped := shareapi.AbortRequest{Descriptor: a.record.Descriptor}, a.recipients.Subtract(a.state.GetLive()).Subtract(a.aborted)
+	if a.extent == nil {
+		dropped = dropped.Subtract(a.state.GetStored())
+	}
+	a.aborted = a.aborted.Union(dropped)
+	for index := range dropped.All() {
 		// A server that misses this discards the share after its own timeout.
 		_ = shareapi.Abort.Send(a.uploader.Transport, a.servers[index], &request)
 	}

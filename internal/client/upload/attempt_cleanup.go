@@ -112,16 +112,23 @@ func (a *attempt) discard() {
 	if a == nil {
 		return
 	}
-	if a.stopRenewals(); !a.renewal.hasFinalBatch {
-		return
+	if a.stopRenewals(); a.renewal.hasFinalBatch {
+		a.abandon()
 	}
-	u := a.uploader
+}
+
+func (a *attempt) abandon() {
+	request := catalog.AbandonRequest{Descriptors: []segment.Descriptor{a.record.Descriptor}, Placement: a.placement}
+	a.uploader.startCleanup(func(ctx context.Context) error { return a.uploader.catalog.AbandonSegments(ctx, request) })
+}
+
+// startCleanup sends a request in the background whose failure only delays an erasure.
+func (u *Uploader) startCleanup(send func(context.Context) error) {
 	u.StartBackgroundWork()
 	go func() {
 		defer u.FinishBackgroundWork()
 		ctx, cancel := context.WithTimeout(context.Background(), transfer.DrainTimeout)
 		defer cancel()
-		request := catalog.AbandonRequest{Descriptors: []segment.Descriptor{a.record.Descriptor}, Placement: a.placement}
-		_ = u.catalog.AbandonSegments(ctx, request)
+		_ = send(ctx)
 	}()
 }

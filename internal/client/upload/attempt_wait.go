@@ -71,10 +71,13 @@ func (a *attempt) waitUntil(ctx context.Context, reservation *memory.Reservation
 func (a *attempt) evaluateState(isReady func() bool) (isDone bool, checkDelay time.Duration, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	if a.extent != nil {
+		a.extent.startCommitLocked()
+	}
 	switch {
 	case a.err != nil:
 		return false, 0, a.err
-	case !a.state.CheckViability(!a.input.canRewind()):
+	case !a.state.CheckViability(a.canSpool()):
 		return false, 0, a.explainShortageLocked(a.state.GetLive())
 	case a.state.IsIdle():
 		return isReady(), idleCheckDelay, nil
@@ -131,8 +134,8 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 		return blockers, false, nil
 	}
 	observation := a.observeServersLocked(waiting, frozenDelay, now)
-	blockers = a.state.SelectBlockers(observation, now, !a.input.canRewind())
-	if canSpare = a.state.CanSpare(blockers); canSpare && !isQueued && !a.renewal.hasFinalBatch {
+	blockers = a.state.SelectBlockers(observation, now, a.canSpool())
+	if canSpare = a.state.CanSpare(blockers); canSpare && !isQueued && !a.renewal.hasFinalBatch && (a.extent == nil || len(a.extent.syncs) == 0) {
 		// Unless their shares hold the memory for which it waits, they delay nothing yet, and may still catch up.
 		return mrlrc.ShareSet{}, true, nil
 	}

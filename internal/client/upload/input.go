@@ -32,6 +32,11 @@ type input struct {
 
 	// head holds the start of a stream; see bufferHead.
 	head *buffer.Buffer
+	// isInHead is set if the whole stream is.
+	isInHead bool
+	// hash, unless nil, gets each byte the first time that readInto reads it. offset is the position of reader, and hashedBytes its maximum.
+	hash                io.Writer
+	offset, hashedBytes int64
 
 	seeker      io.ReadSeeker // nil if reader cannot seek
 	startOffset int64
@@ -151,6 +156,10 @@ func (in *input) readInto(ctx context.Context, destination []byte, mustStop func
 			return 0, in.recordFailure(err)
 		}
 	}
+	if in.offset += int64(length); in.hash != nil && in.offset > in.hashedBytes {
+		_, _ = in.hash.Write(destination[length-int(in.offset-in.hashedBytes) : length])
+		in.hashedBytes = in.offset
+	}
 	if in.seeker == nil && !in.isCopyDropped && length > 0 {
 		in.keepCopy(destination[:length])
 	}
@@ -180,6 +189,13 @@ func (in *input) releaseCopies() {
 	in.copies, in.copiedBytes = nil, 0
 }
 
+// setHash precedes the first read.
+func (in *input) setHash(hash io.Writer) {
+	if in.hash = hash; hash != nil {
+		in.readerAt = nil
+	}
+}
+
 func (in *input) canRewind() bool { return in.seeker != nil || !in.isCopyDropped }
 
 // rewind makes the input start again.
@@ -188,7 +204,7 @@ func (in *input) rewind() error {
 		return errors.New("the input stream cannot be read again")
 	}
 	if in.seeker != nil {
-		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes = in.seeker, false, false, 0
+		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes, in.offset = in.seeker, false, false, 0, 0
 		if _, err := in.seeker.Seek(in.startOffset, io.SeekStart); err != nil {
 			return fmt.Errorf("seek input to offset %d: %w", in.startOffset, err)
 		}
@@ -210,5 +226,5 @@ func (in *input) restart(consumed io.Reader) {
 		in.reader = io.MultiReader(consumed, in.reader)
 	}
 	in.releaseCopies()
-	in.isCopyDropped, in.isAtEnd = false, false
+	in.isCopyDropped, in.isAtEnd, in.offset = false, false, 0
 }

@@ -45,6 +45,7 @@ func (in *input) bufferHead(ctx context.Context) error {
 		if length += count; readErr == io.EOF {
 			whole := bytes.NewReader(in.head.GetBytes()[:length])
 			in.reader, in.seeker, in.readerAt, in.startOffset, in.sizeHint = whole, whole, whole, 0, int64(length)
+			in.isInHead = true
 			return nil
 		}
 	}
@@ -80,5 +81,6 @@ func (in *input) release() {
 	if in.head != nil {
 		in.budget.ReleaseGranted(memory.HeadReservation, int64(len(in.head.Bytes)))
 		in.head.Release()
+		in.head = nil
 	}
 }

@@ -193,8 +193,8 @@ func (p *payloadReader) prepareTrailer(isTruncated bool) (err error) {
 
 // startBatch waits for the memory of the shares, and starts to encode chunks. The last worker to finish sends the batch.
 func (p *payloadReader) startBatch(ctx context.Context, chunks []chunk) error {
-	batch, err := p.attempt.admitBatch(ctx, chunks)
-	if err != nil {
+	batch := newWriteBatch(p.attempt, chunks)
+	if err := p.attempt.admitBatch(ctx, batch); err != nil {
 		return err
 	}
 	for index := range chunks {

@@ -5,11 +5,15 @@
 package upload
 
 import (
+	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
@@ -29,6 +33,12 @@ type Uploader struct {
 	downloader *download.Downloader
 
 	writeGroups writeGroups
+	// uploads holds the state of the latest multipart uploads.
+	uploads *lru.Cache[catalog.UploadReference, *Upload]
+	// closing ends with Close, which then waits for the goroutines of background.
+	closing    context.Context
+	close      context.CancelFunc
+	background sync.WaitGroup
 	// mapRefreshTime is when mapRefresh last succeeded.
 	mapRefresh     singleflight.Group
 	mapRefreshTime atomic.Int64
@@ -46,10 +56,20 @@ type Statistics struct {
 
 // NewUploader returns an Uploader that shares the transfer.Engine of downloader. It does no I/O.
 func NewUploader(downloader *download.Downloader, cluster *session.Session, source entropy.Source) *Uploader {
+	uploads, _ := lru.NewWithEvict(maxUploadCount, func(_ catalog.UploadReference, upload *Upload) { upload.end() }) // Fails only for a size below 1.
+	closing, cancel := context.WithCancel(context.Background())
 	return &Uploader{
+		uploads: uploads, closing: closing, close: cancel,
 		Engine: downloader.Engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source, downloader: downloader,
 		unwritableUntil: map[topology.ServerID]time.Duration{},
 	}
+}
+
+// Close closes the open extents. All writes must have returned.
+func (u *Uploader) Close() {
+	u.close()
+	u.uploads.Purge()
+	u.background.Wait()
 }
 
 // GetStatistics returns the current counters.

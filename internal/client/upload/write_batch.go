@@ -36,6 +36,8 @@ type writeBatch struct {
 	// shareOffset is where the batch starts in each share.
 	shareOffset int64
 	isFinal     bool
+	// mode is set for a batch of an extent, which is never final.
+	mode shareapi.AppendMode
 	// chunkCount counts the chunks that are being encoded. The goroutine that takes it to zero sends the batch.
 	chunkCount atomic.Int32
 
@@ -108,15 +110,43 @@ func (b *writeBatch) finishChunk(err error) {
 	}
 }
 
-func (b *writeBatch) send() {
-	a, shareLength := b.attempt, int64(shareapi.UnknownLength)
-	if b.isFinal {
-		shareLength = b.shareOffset + int64(b.MessageSize)
+func (b *writeBatch) getShareEnd() int64 { return b.shareOffset + int64(b.MessageSize) }
+
+func (b *writeBatch) newMessages() *shareapi.WriteMessages {
+	switch descriptor := b.attempt.writeKey.GetDescriptor(); {
+	case descriptor.IsExtent:
+		return shareapi.NewAppendMessages(descriptor, b.shareOffset, b.mode)
+	case b.isFinal:
+		return shareapi.NewWriteMessages(descriptor, b.shareOffset, b.getShareEnd())
+	default:
+		return shareapi.NewWriteMessages(descriptor, b.shareOffset, shareapi.UnknownLength)
 	}
-	onDone, messages := b.recordResponse, shareapi.NewWriteMessages(a.encoder.GetDescriptor(), b.shareOffset, shareLength)
+}
+
+// decodeResponse returns the disk on which the share is durable up to the end of the batch, or 0.
+func (b *writeBatch) decodeResponse(header []byte) (topology.DiskID, error) {
+	if b.attempt.extent == nil {
+		response, err := shareapi.Write.DecodeResponse(header)
+		if err != nil {
+			return 0, err
+		}
+		return response.Disk, nil
+	}
+	response, err := shareapi.Append.DecodeResponse(header)
+	if err != nil || b.mode == shareapi.AppendWithoutSync {
+		return 0, err
+	}
+	if response.Disk == 0 || response.Length < b.getShareEnd() {
+		return 0, errcode.New(errcode.Unavailable, "the share is durable up to offset %d after a sync up to %d", response.Length, b.getShareEnd())
+	}
+	return response.Disk, nil
+}
+
+func (b *writeBatch) send() {
+	a, onDone, messages := b.attempt, b.recordResponse, b.newMessages()
 	for index, share := range b.shares {
 		b.calls[index] = transport.Call{
-			Request: messages.NewMessage(a.encoder.GetWriteToken(index), share), Tag: index, OnDone: onDone, IsGrouped: a.sendSignal != nil,
+			Request: messages.NewMessage(a.writeKey.GetWriteToken(index), share), Tag: index, OnDone: onDone, IsGrouped: a.sendSignal != nil,
 		}
 		if b.isBulk() {
 			b.calls[index].Request.Priority = transport.Bulk
@@ -143,6 +173,9 @@ func (b *writeBatch) start() mrlrc.ShareSet {
 	b.flight.Reset(a.callContext, a.uploader.Window, a.servers, b.calls, b.MessageSize, b.shareOffset == 0 && b.isFinal)
 	a.sentBatches = append(a.sentBatches, b)
 	maxBacklogBytes := max(minBacklogBytes, a.uploader.Budget.GetEqualPart()/backlogDivisor)
+	if a.extent != nil {
+		maxBacklogBytes = max(3*int64(b.MessageSize), a.uploader.MemoryLimit/extentBacklogDivisor)
+	}
 	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())
 	b.reclaimTimer = time.AfterFunc(reclaimInterval, b.reclaimMemory)
 	b.releaseSharesLocked(a.config.Shape.GetAllShares().Subtract(recipients))
@@ -172,15 +205,15 @@ func (b *writeBatch) recordResponse(call *transport.Call) {
 	b.flight.Complete(call)
 	call.Response.Body.Release()
 	a, index, err, now := b.attempt, call.Tag, call.Err, wait.GetMonotonicTime()
-	var response *shareapi.WriteResponse
+	var disk topology.DiskID
 	if err == nil {
-		response, err = shareapi.Write.DecodeResponse(call.Response.Header)
+		disk, err = b.decodeResponse(call.Response.Header)
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	switch {
 	case err == nil:
-		if a.state.RecordAcceptance(&b.Batch, index, response.Disk, a.clusterMap.GetServer(call.Server).Disk, now) {
+		if a.state.RecordAcceptance(&b.Batch, index, disk, a.clusterMap.GetServer(call.Server).Disk, now) {
 			wait.SendSignal(a.signal)
 		}
 	case b.scheduleResendLocked(index, err, now):

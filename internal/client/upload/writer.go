@@ -50,6 +50,10 @@ func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error
 	if err := in.bufferHead(ctx); err != nil {
 		return err
 	}
+	return u.writeInput(ctx, in, request)
+}
+
+func (u *Uploader) writeInput(ctx context.Context, in *input, request WriteRequest) error {
 	u.Budget.AddTransfer()
 	defer u.Budget.RemoveTransfer()
 	deadline := writestate.NewDeadline(u.Timeout, wait.GetMonotonicTime())
@@ -60,10 +64,14 @@ func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error
 			a.stopRenewals()
 			return err
 		}
-		if errors.Is(err, errcode.ErrNoSpace) && a.canUseOtherPlacement(retryCount) {
+		if errors.Is(err, errcode.ErrNoSpace) && !in.hasFailed.Load() && in.canRewind() && a.canUseOtherPlacement(retryCount) {
 			err = errcode.New(errcode.Unavailable, "%v", err)
 		}
-		if finalErr := u.findFinalError(ctx, in, deadline, err); finalErr != nil {
+		finalErr := err
+		if !in.hasFailed.Load() {
+			finalErr = u.findFinalError(ctx, deadline, err)
+		}
+		if finalErr != nil {
 			a.discard()
 			return finalErr
 		}
@@ -82,10 +90,8 @@ func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error
 }
 
 // findFinalError returns the error that ends a write whose attempt has failed with cause, or nil if it may retry.
-func (u *Uploader) findFinalError(ctx context.Context, in *input, deadline *writestate.Deadline, cause error) error {
+func (u *Uploader) findFinalError(ctx context.Context, deadline *writestate.Deadline, cause error) error {
 	switch {
-	case in.hasFailed.Load():
-		return cause
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case !errcode.IsRetryable(cause) || catalog.IsPermanentBlockError(cause):
@@ -103,11 +109,7 @@ func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequ
 	if err != nil {
 		return nil, err
 	}
-	if target.dimension < request.MinDimension {
-		return nil, errcode.New(errcode.Unavailable, "servers are down, so a write would get dimension %d in place of %d; try again when they are back",
-			target.dimension, request.MinDimension)
-	}
-	a, err := u.newAttempt(target, request, in, deadline)
+	a, err := u.newSegmentAttempt(target, request, in, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +122,7 @@ func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequ
 	}
 	err = a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
 	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(u.catalog.GetCachedMap()) {
-		deadline.RecordReplacement(wait.GetMonotonicTime())
+		deadline.Restart(wait.GetMonotonicTime())
 	}
 	if err == nil && canGroup {
 		u.writeGroups.recordLatency(wait.GetMonotonicTime() - startTime)
@@ -128,9 +130,9 @@ func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequ
 	return a, err
 }
 
-// canUseOtherPlacement reports whether the input can be sent again, to a placement without the servers that have refused a.
+// canUseOtherPlacement reports whether there is a placement without the servers that have refused a, which may be nil.
 func (a *attempt) canUseOtherPlacement(retryCount int) bool {
-	if a == nil || a.input.hasFailed.Load() || !a.input.canRewind() {
+	if a == nil {
 		return false
 	}
 	clusterMap := a.uploader.catalog.GetCachedMap()

@@ -1,6 +1,7 @@
 package checksum
 
 import (
+	"cmp"
 	"hash"
 	"io"
 	"net/http"
@@ -16,6 +17,8 @@ type Reader struct {
 	length         int64
 	hashes         map[*Algorithm]hash.Hash
 	expectations   []expectation
+	// externalHashes are written by the consumer of the stream.
+	externalHashes map[*Algorithm]hash.Hash
 	err            error
 
 	trailer           http.Header
@@ -45,6 +48,16 @@ func (r *Reader) AddAlgorithm(algorithm *Algorithm) {
 	}
 }
 
+// AddExternalAlgorithm is AddAlgorithm for a consumer that hashes its own buffers. It must write the stream to the result before
+// GetValue. The result is nil if the reader computes that checksum itself.
+func (r *Reader) AddExternalAlgorithm(algorithm *Algorithm) io.Writer {
+	if r.hashes[algorithm] != nil {
+		return nil
+	}
+	r.externalHashes = map[*Algorithm]hash.Hash{algorithm: algorithm.newHash()}
+	return r.externalHashes[algorithm]
+}
+
 func (r *Reader) expectValue(value Value, mismatchCode s3error.Code) {
 	r.AddAlgorithm(value.Algorithm)
 	r.expectations = append(r.expectations, expectation{value, mismatchCode})
@@ -55,10 +68,11 @@ func (r *Reader) GetDeclaredLength() int64 { return r.declaredLength }
 
 // GetValue returns the checksum of the bytes read so far, or the zero Value if algorithm was not added.
 func (r *Reader) GetValue(algorithm *Algorithm) Value {
-	if r.hashes[algorithm] == nil {
+	state := cmp.Or(r.hashes[algorithm], r.externalHashes[algorithm])
+	if state == nil {
 		return Value{}
 	}
-	return Value{algorithm, encodeDigest(r.hashes[algorithm].Sum(nil))}
+	return Value{algorithm, encodeDigest(state.Sum(nil))}
 }
 
 // Read implements io.Reader. An error never comes together with data, because io.ReadFull would discard it.

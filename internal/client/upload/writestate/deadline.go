@@ -30,9 +30,9 @@ func (d *Deadline) recordLength(length int64, now time.Duration) {
 	}
 }
 
-// RecordReplacement records that an attempt has stored everything at a placement that was replaced meanwhile. The next
-// attempt cannot get further, and still deserves the whole timeout.
-func (d *Deadline) RecordReplacement(now time.Duration) {
+// Restart gives the next attempt the whole timeout, although it need not get further than the last. That follows a commit of a part of
+// the payload, or an attempt that has stored everything at a placement that was replaced meanwhile.
+func (d *Deadline) Restart(now time.Duration) {
 	d.advanceTime, d.activityTime, d.furthestLength = now, now, 0
 }
 

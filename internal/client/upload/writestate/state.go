@@ -25,6 +25,9 @@ type Batch struct {
 // GetPending returns the servers whose message has neither been accepted nor failed.
 func (b *Batch) GetPending() mrlrc.ShareSet { return b.pending }
 
+// getBacklogBytes is positive for an empty message too.
+func (b *Batch) getBacklogBytes() int64 { return int64(max(1, b.MessageSize)) }
+
 // State is one attempt to store the shares of a segment. Servers are identified by their share index.
 //
 // A batch is settled once the servers that accepted it satisfy the write rule. Only unsettled batches hold the input
@@ -73,7 +76,7 @@ func (s *State) StartBatch(batch *Batch, maxBacklogBytes int64, now time.Duratio
 		if s.backlogBytes[index] > maxBacklogBytes && s.CanSpare(mrlrc.NewShareSet(index)) {
 			s.live.Remove(index)
 		} else {
-			s.backlogBytes[index] += int64(batch.MessageSize)
+			s.backlogBytes[index] += batch.getBacklogBytes()
 		}
 	}
 	if batch.isSent, batch.pending = true, s.live; batch.pending.IsEmpty() {
@@ -118,7 +121,7 @@ func (s *State) DropServers(servers mrlrc.ShareSet, now time.Duration) {
 }
 
 func (s *State) endMessage(batch *Batch, index int) {
-	s.backlogBytes[index] -= int64(batch.MessageSize)
+	s.backlogBytes[index] -= batch.getBacklogBytes()
 	if batch.pending.Remove(index); batch.pending.IsEmpty() {
 		s.openBatchCount--
 	}

@@ -153,6 +153,6 @@ func TestDeadline(t *testing.T) {
 		require.False(t, deadline.IsExpired(now))
 		require.Equal(t, now == 2*time.Hour, deadline.AllowsRetry(now))
 	}
-	deadline.RecordReplacement(3 * time.Hour)
+	deadline.Restart(3 * time.Hour)
 	require.True(t, deadline.AllowsRetry(3*time.Hour+timeout))
 }

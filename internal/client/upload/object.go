@@ -1,0 +1,195 @@
+package upload
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/manifest"
+	"github.com/tinmoor/coset/internal/client/transfer"
+	"github.com/tinmoor/coset/internal/client/upload/digest"
+	"github.com/tinmoor/coset/internal/client/upload/piece"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// UsesExtents stays off until repair covers extents.
+var UsesExtents = os.Getenv("COSET_EXTENTS") != ""
+
+// ObjectRequest describes the write of a whole version.
+type ObjectRequest struct {
+	// WriteRequest describes the head. Its Commit is not used.
+	WriteRequest
+	// Hash, unless nil, gets the bytes of Input once, before GetTrailer is called.
+	Hash io.Writer
+	// CommitVersion completes and sends the request, which has the key and the segments. Its errors are those of WriteRequest.Commit.
+	CommitVersion func(context.Context, catalog.CommitRequest) error
+}
+
+// canWriteExtents is false until the cluster's upgrade from release 0.4.0 has ended.
+func (u *Uploader) canWriteExtents(ctx context.Context) (bool, error) {
+	if !UsesExtents {
+		return false, nil
+	}
+	if u.credentials.GetConfig().HasCatalogFormat5() {
+		return true, nil
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
+	defer cancel()
+	clusterMap, err := u.catalog.GetMap(ctx)
+	return clusterMap.HasFormat5(), err
+}
+
+func (u *Uploader) newPieceReader(in *input) (*piece.Reader, error) {
+	config := u.credentials.GetConfig()
+	code, err := config.GetCode(config.Dimension)
+	if err != nil {
+		return nil, err
+	}
+	return piece.NewReader(u.Engine, in.reader, in.sizeHint, segment.NewPieceLayout(code, segment.Piece{}).GetRowPayloadSize()), nil
+}
+
+// WriteObject stores an input that fits in one piece as a single segment. A longer one is a stream: its bytes go to extents, and the
+// head has their manifest.
+func (u *Uploader) WriteObject(ctx context.Context, request ObjectRequest) error {
+	request.Commit = func(ctx context.Context, head catalog.WrittenSegment) error {
+		return request.CommitVersion(ctx, catalog.CommitRequest{Key: request.Binding.Key, Head: head})
+	}
+	in, err := newInput(request.Input, request.SizeHint, u.Budget)
+	if err != nil {
+		return err
+	}
+	defer in.release()
+	if in.sizeHint <= maxHeadSize {
+		if err := in.bufferHead(ctx); err != nil {
+			return err
+		}
+	}
+	if in.isInHead && request.Hash != nil {
+		_, _ = request.Hash.Write(in.head.GetBytes()[:in.sizeHint])
+	}
+	if in.isInHead || in.readerAt != nil && in.sizeHint <= segment.MaxPieceDataLength && request.Hash == nil {
+		return u.writeInput(ctx, in, request.WriteRequest)
+	}
+	if usesExtents, err := u.canWriteExtents(ctx); err != nil {
+		return err
+	} else if !usesExtents {
+		in.setHash(request.Hash)
+		return u.writeInput(ctx, in, request.WriteRequest)
+	}
+	return u.writePieces(ctx, in, request)
+}
+
+func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectRequest) error {
+	reader, err := u.newPieceReader(in)
+	if err != nil {
+		return err
+	}
+	upload := catalog.UploadReference{Bucket: request.Bucket, Key: request.Binding.Key, ID: NewUploadID()}
+	streamContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	writer := u.newExtentWriter(streamContext, upload, request.MinDimension, true)
+	sink := &streamSink{uploader: u, hash: request.Hash, part: writer.startPart(ctx, 0, reader, func() bool { return true })}
+	defer sink.queue.Drain()
+	u.background.Go(func() { writer.renewStream(upload) })
+	u.Budget.AddTransfer()
+	err = reader.Run(sink.part.ctx, sink)
+	if in.release(); sink.only != nil {
+		u.Budget.RemoveTransfer()
+		sink.part.cancel(nil)
+		return sink.writeOnlyPiece(ctx, request.WriteRequest)
+	}
+	part, err := sink.part.waitForResult(ctx, err)
+	if u.Budget.RemoveTransfer(); err == nil {
+		sink.queue.Drain()
+		err = u.writeStreamHead(ctx, request, upload, part)
+	}
+	if err != nil && !errors.Is(err, errcode.ErrOutcomeUnknown) {
+		writer.abortStream(upload)
+	}
+	if errors.Is(err, errcode.ErrUploadNotFound) {
+		return errcode.New(errcode.Unavailable, "nothing was stored: the write was purged, or lost contact with the catalog for too long (%v); send it again", err)
+	}
+	return err
+}
+
+func (u *Uploader) writeStreamHead(ctx context.Context, request ObjectRequest, upload catalog.UploadReference, part *catalog.Part) error {
+	encoded, head := manifest.Encode([]catalog.Part{*part}), request.WriteRequest
+	head.Binding.Upload, head.Input, head.SizeHint = upload.ID, bytes.NewReader(encoded.Payload), 0
+	head.GetTrailer = func() (transfer.Trailer, error) {
+		trailer, err := request.GetTrailer()
+		trailer.Manifest = encoded.Root
+		return trailer, err
+	}
+	head.Commit = func(ctx context.Context, written catalog.WrittenSegment) error {
+		return request.CommitVersion(ctx, catalog.CommitRequest{Key: upload.Key, Head: written, Manifest: encoded.Summary})
+	}
+	return u.WriteSegment(ctx, head)
+}
+
+// streamSink passes the pieces of a stream to its hash and, unless there is only one, to its extent.
+type streamSink struct {
+	uploader *Uploader
+	part     *partWrite
+	hash     io.Writer
+	queue    digest.Queue
+	only     *piece.Buffer
+}
+
+func (s *streamSink) AdmitPiece(ctx context.Context, _ int64) error {
+	if err := s.part.waitForQueue(); err != nil {
+		return err
+	}
+	return s.queue.WaitForBacklog(ctx, s.uploader.Budget.GetMaxHashBacklog())
+}
+
+func (s *streamSink) AddPiece(buffer *piece.Buffer) error {
+	if s.hash != nil {
+		buffer.Retain()
+		s.queue.AddPiece(buffer, s.hash)
+	}
+	if buffer.IsLast && buffer.Offset == 0 {
+		s.only = buffer
+		return nil
+	}
+	return s.part.addPiece(buffer)
+}
+
+func (s *streamSink) writeOnlyPiece(ctx context.Context, request WriteRequest) error {
+	defer s.only.Release()
+	getTrailer := request.GetTrailer
+	request.Input, request.GetTrailer = io.NewSectionReader(s.only, 0, s.only.GetLength()), func() (transfer.Trailer, error) {
+		s.queue.Drain()
+		return getTrailer()
+	}
+	return s.uploader.WriteSegment(ctx, request)
+}
+
+// renewStream keeps the upload of a stream from expiring until the writer's context ends.
+func (w *extentWriter) renewStream(upload catalog.UploadReference) {
+	interval := w.uploader.credentials.GetConfig().Timing.GetAbandonTimeout() / renewalsPerTimeout
+	for wait.Sleep(w.ctx, interval) == nil {
+		w.mutex.Lock()
+		exists := w.hasCommitted
+		w.mutex.Unlock()
+		if exists {
+			ctx, cancel := context.WithTimeout(w.ctx, max(interval, time.Second))
+			_ = w.uploader.catalog.RenewStream(ctx, upload) // The next commit fails if the upload has ended.
+			cancel()
+		}
+	}
+}
+
+// abortStream has the extents of a failed stream erased. It does not wait: the upload would expire anyway.
+func (w *extentWriter) abortStream(upload catalog.UploadReference) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.mayHaveCommitted {
+		w.uploader.startCleanup(func(ctx context.Context) error { return w.uploader.catalog.AbortUpload(ctx, upload) })
+	}
+}
