@@ -39,7 +39,7 @@ func TestJobsCoverInterleavedBatchesOnceAndInDiskOrder(t *testing.T) {
 		for _, item := range all.Items {
 			next := &onDisk[0]
 			require.Equal(t, repair.Item{ID: next.ID, ShareLength: next.ShareLength, Offset: next.Offset, Length: item.Length}, item)
-			require.Greater(t, item.Length, int64(segment.KeyBlockSize*(1-min(1, item.Offset))), "a key block is alone")
+			require.Greater(t, item.Length, segment.KeyBlockSize*(1-min(1, item.Offset)), "a key block is alone")
 			owner := &parts[owners[item.ID]]
 			require.Equal(t, item, owner.Items[0])
 			owner.Items = owner.Items[1:]
