@@ -140,7 +140,7 @@ func (r *ExtendUploadRequest) validate(config *topology.Config) error {
 	pieceCount := 0
 	for _, part := range r.Parts {
 		pieceCount += len(part.Pieces)
-		if err := cmp.Or(checkRange("part number", part.Number, 1, MaxPartCount), part.validatePieces()); err != nil {
+		if err := cmp.Or(checkRange("part number", part.Number, 1, MaxPartCount), part.ValidatePieces()); err != nil {
 			return err
 		}
 	}
@@ -149,7 +149,8 @@ func (r *ExtendUploadRequest) validate(config *topology.Config) error {
 		checkRange("row count", r.RowCount, 1, MaxExtentRowCount))
 }
 
-func (p *AppendedPart) validatePieces() error {
+// ValidatePieces returns errcode.ErrInvalid unless the part has pieces, and their fields are within their limits.
+func (p *AppendedPart) ValidatePieces() error {
 	for index, piece := range p.Pieces {
 		sealed := segment.Piece{FirstRow: piece.FirstRow, DataLength: piece.DataLength, TrailerLength: piece.TrailerLength, IsLast: index == len(p.Pieces)-1}
 		if err := cmp.Or(sealed.Validate(), checkRange("row count of a piece", piece.RowCount, 1, MaxExtentRowCount)); err != nil {

@@ -106,7 +106,7 @@ func (c *Client) ListUploads(ctx context.Context, request catalog.ListUploadsReq
 func (c *Client) ListParts(ctx context.Context, request catalog.ListPartsRequest) (*catalog.ListPartsResponse, error) {
 	type contents = pageContents[int, catalog.Part]
 	request.AcceptsAppended = true
-	return queryFullPage(ctx, c, catalog.PartsEndpoint, &request, pageFormat[catalog.ListPartsResponse, int, catalog.Part]{
+	response, err := queryFullPage(ctx, c, catalog.PartsEndpoint, &request, pageFormat[catalog.ListPartsResponse, int, catalog.Part]{
 		limit: request.Limit, maxLimit: catalog.MaxListLimit,
 		getName: (*catalog.Part).GetNumber,
 		getContents: func(page *catalog.ListPartsResponse) contents {
@@ -118,6 +118,13 @@ func (c *Client) ListParts(ctx context.Context, request catalog.ListPartsRequest
 	}, func(page *catalog.ListPartsResponse, limit int) {
 		request.AfterPartNumber, request.Limit = page.Parts[len(page.Parts)-1].GetNumber(), limit
 	})
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(response.Parts, func(part catalog.Part) bool { return part.Appended != nil && part.Appended.ValidatePieces() != nil }) {
+		return nil, errcode.New(errcode.Corrupt, "the catalog returned a part with invalid pieces")
+	}
+	return response, nil
 }
 
 // ListPlacementSegments returns the index entries of a placement with a sequence above afterSequence. A limit of 0 means

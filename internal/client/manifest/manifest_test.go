@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -126,6 +127,16 @@ func FuzzFindHintedPiece(f *testing.F) {
 		if piece, isFound := FindHintedPiece(hint, offset); isFound {
 			require.True(t, piece.SourceIndex >= 0 && piece.FirstRow >= 0 && piece.FileOffset >= 0, "%+v", piece)
 			require.True(t, piece.FileOffset <= offset && offset-piece.FileOffset < piece.DataLength, "%+v", piece)
+		}
+	})
+}
+
+func FuzzDecodePage(f *testing.F) {
+	f.Add(Encode(newUpload(rand.New(rand.NewPCG(1, 0)), splitFile(1e8, 20<<20), 3, 2)).Root.OnlyPage, int64(1e8))
+	f.Fuzz(func(t *testing.T, encoded []byte, fileLength int64) {
+		if pieces, err := DecodePage(encoded, 0, fileLength); err == nil {
+			require.Equal(t, fileLength, pieces[len(pieces)-1].GetFileEnd())
+			require.True(t, slices.IsSortedFunc(pieces, func(a, b Piece) int { return cmp.Compare(a.FileOffset, b.FileOffset) }))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -12,8 +13,8 @@ import (
 const (
 	// maxPageLength bounds a page, and so a manifest that is in the trailer, in bytes.
 	maxPageLength = 32 << 10
-	// These are upper bounds of the encoded sizes, in bytes.
-	maxSourceLength, maxPartLength, maxPieceLength = 69, 24, 20
+	// These are upper bounds of the encoded sizes of a source, and of a piece or a page's other fields, in bytes.
+	maxSourceLength, maxPieceLength = 69, 6*binary.MaxVarintLen64 + len(segment.Salt{})
 )
 
 // Root is the part of a manifest that is in the head's trailer. It holds the only page, or locates the pages in the head's data.
@@ -35,24 +36,21 @@ type PageLocation struct {
 type page struct {
 	_       struct{} `cbor:",toarray"`
 	Sources []Source
-	Parts   []pagePart
+	// Pieces holds, for each piece, the varints of the differences between its pieceFields and those of the previous one. The salt
+	// follows those of a part's first piece in the page, if that is in an extent.
+	Pieces []byte
 	// FirstOffset is the position of the page's first piece in its part. IsContinued means that the last part has pieces in the next page.
 	FirstOffset int64
 	IsContinued bool
 }
 
-type pagePart struct {
-	_      struct{} `cbor:",toarray"`
-	Number int
-	// Salt is nil unless the pieces are in extents.
-	Salt   *segment.Salt
-	Pieces []pagePiece
-}
+// pieceFields is a piece's part number, source index, first row, row count, data length and trailer length.
+type pieceFields [6]int64
 
-type pagePiece struct {
-	_                                             struct{} `cbor:",toarray"`
-	SourceIndex                                   int
-	FirstRow, RowCount, DataLength, TrailerLength int64
+// predictNext returns the fields from which the next piece's differ least: the same, at the next row.
+func (f pieceFields) predictNext() pieceFields {
+	f[2] += f[3]
+	return f
 }
 
 // addPages returns the data of the head.
@@ -72,25 +70,20 @@ func (r *Root) addPages(pieces []Piece) (payload []byte) {
 // encodePage returns a page with the first count pieces.
 func encodePage(pieces []Piece) (encoded []byte, count int) {
 	filled, sourceIndexes := page{FirstOffset: pieces[0].Offset}, map[segment.ID]int{}
-	for length := 0; count < len(pieces) && length <= maxPageLength-2*(maxSourceLength+maxPartLength+maxPieceLength); count++ {
+	var predicted pieceFields
+	for ; count < len(pieces) && (len(filled.Sources)+1)*maxSourceLength+len(filled.Pieces)+2*maxPieceLength <= maxPageLength; count++ {
 		piece := &pieces[count]
 		if _, isListed := sourceIndexes[piece.Source.ID]; !isListed {
 			sourceIndexes[piece.Source.ID], filled.Sources = len(filled.Sources), append(filled.Sources, piece.Source)
-			length += maxSourceLength
 		}
-		if !filled.IsContinued {
-			part := pagePart{Number: piece.PartNumber}
-			if piece.IsInExtent() {
-				part.Salt = &piece.Salt
-			}
-			filled.Parts, length = append(filled.Parts, part), length+maxPartLength
+		fields := pieceFields{int64(piece.PartNumber), int64(sourceIndexes[piece.Source.ID]), piece.FirstRow, piece.RowCount, piece.DataLength, piece.TrailerLength}
+		for index, field := range fields {
+			filled.Pieces = binary.AppendVarint(filled.Pieces, field-predicted[index])
 		}
-		part := &filled.Parts[len(filled.Parts)-1]
-		part.Pieces = append(part.Pieces, pagePiece{
-			SourceIndex: sourceIndexes[piece.Source.ID], FirstRow: piece.FirstRow, RowCount: piece.RowCount,
-			DataLength: piece.DataLength, TrailerLength: piece.TrailerLength,
-		})
-		filled.IsContinued, length = !piece.IsLast, length+maxPieceLength
+		if !filled.IsContinued && piece.IsInExtent() {
+			filled.Pieces = append(filled.Pieces, piece.Salt[:]...)
+		}
+		filled.IsContinued, predicted = !piece.IsLast, fields.predictNext()
 	}
 	return codec.Marshal(&filled), count
 }
@@ -132,38 +125,40 @@ func (r *Root) Validate(headDataLength int64) error {
 // DecodePage returns the pieces of an authenticated page, which covers fileLength bytes at fileOffset.
 func DecodePage(encoded []byte, fileOffset, fileLength int64) ([]Piece, error) {
 	var decoded page
-	fileEnd := fileOffset + fileLength
-	errMalformed := errcode.New(errcode.Corrupt, "the sealed manifest's page at file offset %d is malformed", fileOffset)
-	if codec.Unmarshal(encoded, &decoded) != nil || len(decoded.Parts) == 0 {
-		return nil, errMalformed
-	}
-	pieces, partOffset := make([]Piece, 0, len(decoded.Parts)), decoded.FirstOffset
-	for partIndex, part := range decoded.Parts {
-		for index, entry := range part.Pieces {
-			if entry.SourceIndex < 0 || entry.SourceIndex >= len(decoded.Sources) {
-				return nil, errMalformed
-			}
-			piece := Piece{
-				Piece: segment.Piece{
-					PartNumber: part.Number, Offset: partOffset, FirstRow: entry.FirstRow, DataLength: entry.DataLength, TrailerLength: entry.TrailerLength,
-					IsLast: index == len(part.Pieces)-1 && (partIndex < len(decoded.Parts)-1 || !decoded.IsContinued),
-				},
-				RowCount: entry.RowCount, Source: decoded.Sources[entry.SourceIndex], FileOffset: fileOffset,
-			}
-			if part.Salt != nil {
-				piece.Salt = *part.Salt
-			}
-			if !piece.isValid() || piece.IsInExtent() != (part.Salt != nil) || piece.DataLength > fileEnd-fileOffset {
-				return nil, errMalformed
-			}
-			pieces, partOffset, fileOffset = append(pieces, piece), partOffset+piece.DataLength, fileOffset+piece.DataLength
+	var pieces []Piece
+	var fields pieceFields
+	isValid, nextOffset := codec.Unmarshal(encoded, &decoded) == nil, fileOffset
+	for rest := decoded.Pieces; isValid && len(rest) > 0; {
+		fields = fields.predictNext()
+		for index := range fields {
+			difference, length := binary.Varint(rest)
+			fields[index], rest, isValid = fields[index]+difference, rest[max(0, length):], isValid && length > 0
 		}
-		partOffset = 0
+		piece := Piece{
+			Piece:    segment.Piece{PartNumber: int(fields[0]), FirstRow: fields[2], DataLength: fields[4], TrailerLength: fields[5], IsLast: true},
+			RowCount: fields[3], FileOffset: nextOffset,
+		}
+		if isValid = isValid && fields[1] >= 0 && fields[1] < int64(len(decoded.Sources)); isValid {
+			piece.Source = decoded.Sources[fields[1]]
+		}
+		if last := len(pieces) - 1; last >= 0 && pieces[last].PartNumber == piece.PartNumber {
+			piece.Salt, piece.Offset, pieces[last].IsLast = pieces[last].Salt, pieces[last].Offset+pieces[last].DataLength, false
+		} else if piece.IsInExtent() {
+			isValid = isValid && len(rest) >= len(piece.Salt)
+			rest = rest[copy(piece.Salt[:], rest):]
+		}
+		if len(pieces) == 0 {
+			piece.Offset = decoded.FirstOffset
+		}
+		pieces, nextOffset = append(pieces, piece), piece.GetFileEnd()
 	}
-	if fileOffset != fileEnd || len(pieces) == 0 {
-		return nil, errMalformed
+	if isValid = isValid && len(pieces) > 0; isValid {
+		pieces[len(pieces)-1].IsLast = !decoded.IsContinued
 	}
-	return slices.Clip(pieces), nil
+	if !isValid || nextOffset != fileOffset+fileLength || slices.ContainsFunc(pieces, func(piece Piece) bool { return !piece.isValid() }) {
+		return nil, errcode.New(errcode.Corrupt, "the sealed manifest's page at file offset %d is malformed", fileOffset)
+	}
+	return pieces, nil
 }
 
 func (p *Piece) isValid() bool {
