@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/tinmoor/coset/internal/catalog/fairqueue"
+	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -25,9 +25,9 @@ type admission struct{ lookups, queries, mutations *fairqueue.Queue }
 func newAdmission() admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return admission{
-		lookups:   fairqueue.New("lookups", max(minLookupSlotCount, processorCount)),
-		queries:   fairqueue.New("queries", max(2, processorCount-1)),
-		mutations: fairqueue.New("mutations", mutationSlotCount),
+		lookups:   fairqueue.New("the catalog", "lookups", max(minLookupSlotCount, processorCount)),
+		queries:   fairqueue.New("the catalog", "queries", max(2, processorCount-1)),
+		mutations: fairqueue.New("the catalog", "mutations", mutationSlotCount),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -21,20 +22,20 @@ var emptyHeader, unverifiedHeader = codec.Marshal(struct{}{}), codec.Marshal(sha
 const maxCachedReadLength = 256 << 10
 
 // handleCachedRead serves a read from the page cache, on the read loop.
-func (s *Service) handleCachedRead(_ context.Context, request *transport.Request) (transport.Response, error) {
+func (s *Service) handleCachedRead(ctx context.Context, request *transport.Request) (transport.Response, error) {
 	if !s.isReady() {
 		return transport.Response{}, transport.ErrWouldBlock
 	}
 	start := time.Now()
-	response, err := s.readRanges(request, true)
+	response, err := s.readRanges(ctx, request, true)
 	if !errors.Is(err, transport.ErrWouldBlock) {
 		s.observeRequest(&s.Reads, start, err)
 	}
 	return response, err
 }
 
-func (s *Service) handleRead(_ context.Context, request *transport.Request) (transport.Response, error) {
-	return s.readRanges(request, false)
+func (s *Service) handleRead(ctx context.Context, request *transport.Request) (transport.Response, error) {
+	return s.readRanges(ctx, request, false)
 }
 
 // replaceBodyByDigest turns a handler of shareapi.Read into one of shareapi.ReadDigest.
@@ -51,7 +52,7 @@ func replaceBodyByDigest(handleRead transport.Handler) transport.Handler {
 }
 
 // readRanges serves a read. With isCachedOnly it returns transport.ErrWouldBlock in place of any wait for the disk.
-func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (transport.Response, error) {
+func (s *Service) readRanges(ctx context.Context, request *transport.Request, isCachedOnly bool) (transport.Response, error) {
 	read, err := shareapi.Read.DecodeRequest(request.Header)
 	if err != nil {
 		return transport.Response{}, err
@@ -82,7 +83,7 @@ func (s *Service) readRanges(request *transport.Request, isCachedOnly bool) (tra
 	if err != nil {
 		return transport.Response{}, err
 	}
-	if err := s.fillBody(read, body.GetBytes(), isCachedOnly); err != nil {
+	if err := s.fillBody(ctx, request, read, body.GetBytes(), isCachedOnly); err != nil {
 		body.Release()
 		return transport.Response{}, err
 	}
@@ -101,7 +102,7 @@ func (s *Service) selectReadHeader(id segment.ID, info store.Info) []byte {
 }
 
 // fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.
-func (s *Service) fillBody(read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
+func (s *Service) fillBody(ctx context.Context, request *transport.Request, read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
 	ranges, remaining := make([]store.ReadRange, 0, shareapi.MaxRangeCount), body
 	for _, shareRange := range read.Ranges {
 		ranges = append(ranges, store.ReadRange{Offset: shareRange.Offset, Destination: remaining[:shareRange.Length]})
@@ -112,7 +113,15 @@ func (s *Service) fillBody(read *shareapi.ReadRequest, body []byte, isCachedOnly
 		return nil
 	case isCachedOnly:
 		return transport.ErrWouldBlock
-	default:
-		return s.options.Store.ReadRanges(read.Segment, ranges...)
 	}
+	class := diskqueue.BulkRead
+	if request.Priority == transport.Interactive {
+		class = diskqueue.InteractiveRead
+	}
+	release, err := s.options.Store.GetQueue().Admit(ctx, request.Peer.Name, class)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return s.options.Store.ReadRanges(read.Segment, ranges...)
 }

@@ -51,7 +51,9 @@ func (s *Store) commitRecords(records ...inlineRecord) error {
 	s.batchMutex.Lock()
 	s.pendingBatch = nil
 	s.batchMutex.Unlock()
+	release := s.queue.Bypass()
 	current.err = s.writeBatch(current, disk.ForShares)
+	release()
 	s.appendMutex.Unlock()
 	close(current.done)
 	*storage = current.encoded
@@ -132,6 +134,11 @@ func (l *activeLog) writeAndSync(batch *batch, extension int64) error {
 		return err
 	}
 	l.initializedLength = max(l.initializedLength, end+extension)
+	if batch.writeBack != nil {
+		if err := batch.writeBack(l.file, byterange.New(l.length, end)); err != nil {
+			return err
+		}
+	}
 	return l.file.SyncData()
 }
 
@@ -202,6 +209,8 @@ type batch struct {
 	// encoded holds the records without their borrowed shares. length includes those.
 	encoded []byte
 	length  int64
+	// writeBack, if it is set, precedes the sync.
+	writeBack func(vfs.File, byterange.Range) error
 	// done is closed when err is final.
 	done chan struct{}
 	err  error

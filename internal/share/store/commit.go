@@ -2,8 +2,11 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -25,8 +28,8 @@ func newCommitGroup(capacity int) commitGroup {
 	return commitGroup{make([]inlineRecord, 0, capacity), make([]*RangeWrite, 0, capacity), make([]func(), 0, capacity)}
 }
 
-// joinGroup returns false if another commit of id is in progress.
-func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite) bool {
+// joinGroup returns false if another commit of id is in progress. keyBlock is empty if write has the whole share.
+func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite, keyBlock []byte) bool {
 	unlock, _ := s.tryLockCommit(id)
 	if unlock == nil {
 		return false
@@ -37,7 +40,11 @@ func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite) 
 		return true
 	}
 	added := newShareRecord(id, write.Descriptor, write.ShareLength, 0, write.IsUnverified)
-	group.records = append(group.records, inlineRecord{added, []staging.Range{{Data: buffer.Wrap(write.Data)}}})
+	ranges := []staging.Range{{Offset: write.Offset, Data: buffer.Wrap(write.Data)}}
+	if len(keyBlock) > 0 {
+		ranges = []staging.Range{{Data: buffer.Wrap(keyBlock)}, ranges[0]}
+	}
+	group.records = append(group.records, inlineRecord{added, ranges})
 	group.writes, group.unlocks = append(group.writes, write), append(group.unlocks, unlock)
 	return true
 }
@@ -46,9 +53,14 @@ func (s *Store) commitGroup(group *commitGroup) {
 	if len(group.records) == 0 {
 		return
 	}
-	err := classifyDiskError(s.commitRecords(group.records...))
+	var err error
+	if first := group.writes[0]; first.Origin == FromRepair {
+		err = s.commitRepaired(&repairCommit{order: first.order, records: group.records})
+	} else {
+		err = s.commitRecords(group.records...)
+	}
 	for index, write := range group.writes {
-		write.setResult(true, err)
+		write.setResult(true, classifyDiskError(err))
 		group.unlocks[index]()
 	}
 	*group = commitGroup{}
@@ -86,12 +98,20 @@ func (s *Store) writeToFile(staged *staging.Share, ranges []staging.Range) error
 	if err := s.openStagingFile(staged); err != nil {
 		return err
 	}
-	if err := writeRanges(staged.File.Handle, staged.File.ShareOffset, ranges); err != nil {
-		return err
-	}
-	if end := staged.GetFirstRangeEnd(); end-staged.File.WritebackOffset >= writebackInterval && !staged.IsComplete() {
-		staged.File.WritebackOffset = end
-		_, err = staged.File.Handle.SyncTo(staged.File.ShareOffset + end)
+	return writeRanges(staged.File.Handle, staged.File.ShareOffset, ranges)
+}
+
+// startWriteback writes the complete prefix of an incomplete share to the disk, once enough of it is new.
+func (s *Store) startWriteback(staged *staging.Share, order int64) (err error) {
+	file, end := &staged.File, staged.GetPrefixLength()
+	switch length := end - file.WritebackOffset; {
+	case Origin(staged.Key.Origin) == FromClient && length >= writebackInterval:
+		file.WritebackOffset = end
+		_, err = file.Handle.SyncTo(file.ShareOffset + end)
+	case length >= repairWritebackInterval:
+		releaseTurn, _ := s.queue.AcquireTurn(context.Background(), order) // Only the context can make it fail.
+		defer releaseTurn()
+		err = s.writeBackStaging(staged, end)
 	}
 	return err
 }
@@ -109,33 +129,42 @@ func (s *Store) openStagingFile(staged *staging.Share) (err error) {
 }
 
 // commitStaging makes a complete share durable: its file and the file's name first, then its record.
-func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Range) error {
-	key := staged.Key
-	added := inlineRecord{newShareRecord(key.ID, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified), inlineRanges}
+func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Range, order int64) error {
 	if staged.File.IsShared {
 		return s.commitExtension(staged)
 	}
+	id, origin := staged.Key.ID, Origin(staged.Key.Origin)
+	added := inlineRecord{newShareRecord(id, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified), inlineRanges}
 	if staged.KeptLength > 0 && staged.IsUnverified {
 		added.entry.setVerifiedLength(staged.KeptLength, added.entry.unverifiedSince)
 	}
+	var files []*staging.Share
 	if staged.File.Handle != nil {
-		if err := s.completeFile(staged, &added.entry); err != nil {
+		if err := writeLabel(staged.File.Handle, added.entry, staged.File.Number); err != nil {
+			return err
+		}
+		files = append(files, staged)
+	}
+	if origin != FromRepair {
+		if err := s.completeFiles(files); err != nil {
 			return err
 		}
 	}
 	// A client's write and a repair can complete the same share at once; only one of them may append a record.
-	defer s.lockCommit(key.ID)()
-	isStored, err := s.checkCommit(key.ID)
+	defer s.lockCommit(id)()
+	isStored, err := s.checkCommit(id)
 	switch {
 	case err != nil:
 		return err
-	case isStored && !Origin(key.Origin).isReplacing():
-		if info, _ := s.Stat(key.ID); added.entry.isExtent() && info.Length < staged.Length {
-			return newChangedShareError(key.ID)
+	case isStored && !origin.isReplacing():
+		if info, _ := s.Stat(id); added.entry.isExtent() && info.Length < staged.Length {
+			return newChangedShareError(id)
 		}
 		return nil
 	case isStored:
 		err = s.replaceRecord(added, staged.KeptLength)
+	case origin == FromRepair:
+		err = s.commitRepaired(&repairCommit{order: order, records: []inlineRecord{added}, files: files})
 	default:
 		err = s.commitRecords(added)
 	}
@@ -145,18 +174,29 @@ func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Rang
 	return err
 }
 
-// completeFile makes the file of a staging durable under the name of a share file.
-func (s *Store) completeFile(staged *staging.Share, share *entry) error {
-	if err := writeLabel(staged.File.Handle, *share, staged.File.Number); err != nil {
+// maxParallelSyncCount bounds the threads of completeFiles. Concurrent syncs share the disk's flush.
+const maxParallelSyncCount = 32
+
+// completeFiles makes the files of stagings durable under the names of share files.
+func (s *Store) completeFiles(stagings []*staging.Share) error {
+	if len(stagings) == 0 {
+		return nil
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(maxParallelSyncCount)
+	for _, staged := range stagings {
+		syncs.Go(staged.File.Handle.SyncData)
+	}
+	if err := syncs.Wait(); err != nil {
 		return err
 	}
-	if err := staged.File.Handle.SyncData(); err != nil {
-		return err
+	for _, staged := range stagings {
+		number := staged.File.Number
+		if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(number)), s.getFilePath(fileKey{fileNumber: number})); err != nil {
+			return err
+		}
+		staged.File.IsRenamed = true
 	}
-	if err := s.fs.Rename(s.getFilePath(makeIncompleteKey(staged.File.Number)), s.getFilePath(share.getFileKey())); err != nil {
-		return err
-	}
-	staged.File.IsRenamed = true
 	return s.directory.Sync()
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/attributes"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
 
@@ -215,7 +216,16 @@ func (s *Store) syncRows(staged *staging.Share) error {
 	length, isFirst := state.ReceivedLength, state.DurableLength == 0
 	state.IsSyncing = true
 	staged.Unlock()
-	err := s.syncExtentFile(file.Handle, file.Number, length, isFirst)
+	// Other appends may wait for this sync, so it does not end with its caller.
+	release, err := s.queue.Admit(context.Background(), staged.GetDescriptor().Writer, diskqueue.Sync)
+	if err == nil {
+		// The sync also covers the rows that have arrived during the wait.
+		staged.Lock()
+		length = state.ReceivedLength
+		staged.Unlock()
+		err = s.syncExtentFile(file.Handle, file.Number, length, isFirst)
+		release()
+	}
 	staged.Lock()
 	state.IsSyncing = false
 	state.NotifyChange()

@@ -324,14 +324,14 @@ type extentWorkload struct {
 	acknowledged, appended, writerLengths map[segment.ID]int64
 }
 
-// longRowCount makes an unsynced tail longer than a start checks, unless the store syncs by itself.
-const longRowCount = maxUnsyncedLength/segment.BlockSize + 300
-
-func newExtentWorkload() *extentWorkload {
+func newExtentWorkload(shares ...testShare) *extentWorkload {
 	return &extentWorkload{
-		shares:       []testShare{newExtentShare(1, 60), newExtentShare(2, 40), newExtentShare(3, 20), newExtentShare(4, longRowCount)},
-		acknowledged: map[segment.ID]int64{}, appended: map[segment.ID]int64{}, writerLengths: map[segment.ID]int64{},
+		shares: shares, acknowledged: map[segment.ID]int64{}, appended: map[segment.ID]int64{}, writerLengths: map[segment.ID]int64{},
 	}
+}
+
+func listWorkloadExtents() []testShare {
+	return []testShare{newExtentShare(1, 60), newExtentShare(2, 40), newExtentShare(3, 20)}
 }
 
 func (w *extentWorkload) setLength(lengths map[segment.ID]int64, share testShare, length int64) {
@@ -357,7 +357,7 @@ func (w *extentWorkload) run(store *Store) {
 			w.setLength(w.acknowledged, share, segment.GetRowOffset(rowCount))
 		}
 	}
-	first, second, erased, long := w.shares[0], w.shares[1], w.shares[2], w.shares[3]
+	first, second, erased := w.shares[0], w.shares[1], w.shares[2]
 	appendRows(first, 0, 7, AppendRequest{})
 	appendRows(second, 0, 9, AppendRequest{NeedsSync: true})
 	appendRows(first, 7, 18, AppendRequest{NeedsSync: true})
@@ -377,8 +377,6 @@ func (w *extentWorkload) run(store *Store) {
 	repairRows(first, 31, 45, 60, Unverified)
 	repairRows(second, 9, 40, 40, UnverifiedReplacement)
 	_ = store.Compact()
-	appendRows(long, 0, longRowCount, AppendRequest{})
-	appendRows(long, longRowCount, longRowCount, AppendRequest{NeedsSync: true})
 }
 
 // checkCrash loses power, keeping none or a random part of the unsynced blocks, and checks the reopened store.
@@ -411,7 +409,7 @@ func (w *extentWorkload) checkCrash(t *testing.T, files *vfs.MemFS, random *rand
 
 func TestPowerLossAtEachPointOfAnExtentsLife(t *testing.T) {
 	t.Parallel()
-	files, work, random := vfs.NewCrashableMem(), newExtentWorkload(), rand.New(rand.NewPCG(1, 2))
+	files, work, random := vfs.NewCrashableMem(), newExtentWorkload(listWorkloadExtents()...), rand.New(rand.NewPCG(1, 2))
 	var crashCount atomic.Int64
 	store := openStore(t, errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
@@ -422,19 +420,30 @@ func TestPowerLossAtEachPointOfAnExtentsLife(t *testing.T) {
 	})))
 	work.run(store)
 	work.checkCrash(t, files, random)
-	for index, rowCount := range map[int]int64{0: 60, 1: 40, 3: longRowCount} {
+	for index, rowCount := range map[int]int64{0: 60, 1: 40} {
 		require.Equal(t, segment.GetRowOffset(rowCount), work.acknowledged[work.shares[index].id])
 	}
 	require.Greater(t, crashCount.Load(), int64(80))
 	require.NoError(t, store.Close())
 }
 
+// A start checks only the last maxUnsyncedLength bytes, so the store must sync by itself.
+func TestPowerLossLeavesNoHoleInALongUnsyncedExtent(t *testing.T) {
+	const rowCount = maxUnsyncedLength/segment.BlockSize + 300
+	files, share := vfs.NewCrashableMem(), newExtentShare(1, rowCount)
+	work := newExtentWorkload(share)
+	work.writerLengths[share.id] = int64(len(share.data))
+	length, err := share.appendRows(openStore(t, files), 0, rowCount, AppendRequest{})
+	require.NoError(t, err)
+	work.appended[share.id] = length
+	work.checkCrash(t, files, rand.New(rand.NewPCG(1, 2)))
+}
+
 func TestErrorAtEachPointOfAnExtentsLife(t *testing.T) {
 	t.Parallel()
-	random, shares := rand.New(rand.NewPCG(3, 4)), newExtentWorkload().shares
+	random, shares := rand.New(rand.NewPCG(3, 4)), listWorkloadExtents()
 	for failingIndex := int64(1); ; failingIndex++ {
-		files := vfs.NewCrashableMem()
-		work := &extentWorkload{shares: shares, acknowledged: map[segment.ID]int64{}, appended: map[segment.ID]int64{}, writerLengths: map[segment.ID]int64{}}
+		files, work := vfs.NewCrashableMem(), newExtentWorkload(shares...)
 		var operationCount atomic.Int64
 		var isRunning atomic.Bool
 		store, err := Open(newOptions(errorfs.Wrap(files, errorfs.InjectorFunc(func(operation errorfs.Op) error {

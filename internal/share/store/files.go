@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/fdlimit"
+	"github.com/tinmoor/coset/internal/share/store/readahead"
 )
 
 // maxOpenFileCount bounds the descriptors that are kept for reading.
@@ -49,6 +50,9 @@ type openFile struct {
 	// referenceCount includes the cache's own reference.
 	referenceCount int
 	isIdle         bool
+	// tracker replaces the kernel's readahead for an extent.
+	tracker          readahead.Tracker
+	disableReadahead sync.Once
 }
 
 // fileCache keeps files open, so that a read from the page cache needs no lookup of a name, which could wait for the disk.

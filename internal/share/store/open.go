@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
@@ -76,7 +77,7 @@ func Open(options Options) (*Store, error) {
 	s.monitor = disk.NewMonitor(disk.Options{
 		FS: options.FS, Directory: options.Directory, ReservedSpace: options.ReservedSpace, Logger: options.Logger,
 	})
-	s.fs = s.monitor.GetFS()
+	s.fs, s.queue = s.monitor.GetFS(), diskqueue.New(func() time.Duration { return s.monitor.GetHealth().ServiceTime })
 	s.deleteMarks = &deletemark.File{
 		FS: s.fs, Path: s.getPath(deleteMarksName), IsDamage: s.isDamage, FreeSpace: func() { s.ensureIndexSpace(reservedFileSize) },
 	}

@@ -8,7 +8,9 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 )
 
 // maxReadGap is the distance up to which two ranges are read together. A hard disk reads that much in half a seek.
@@ -22,9 +24,11 @@ type ReadRange struct {
 
 func (r ReadRange) getEnd() int64 { return r.Offset + int64(len(r.Destination)) }
 
-// ReadAt is ReadRanges for one range.
+// ReadAt is ReadRanges for one range, without readahead and without the copy of a key block in memory.
 func (s *Store) ReadAt(id segment.ID, destination []byte, offset int64) error {
-	return s.ReadRanges(id, ReadRange{offset, destination})
+	reader := s.NewBatchReader()
+	defer reader.DropDamaged()
+	return reader.ReadAt(id, destination, offset)
 }
 
 // ReadRanges fills ranges of a share and verifies their fingerprints. Ascending ranges that are near each other, such as
@@ -34,6 +38,7 @@ func (s *Store) ReadAt(id segment.ID, destination []byte, offset int64) error {
 func (s *Store) ReadRanges(id segment.ID, ranges ...ReadRange) error {
 	reader := s.NewBatchReader()
 	defer reader.DropDamaged()
+	reader.isForClient = true
 	return reader.readRanges(id, ranges)
 }
 
@@ -48,13 +53,18 @@ func (r *BatchReader) readRanges(id segment.ID, ranges []ReadRange) error {
 		if err != nil {
 			return err
 		}
-		for _, part := range ranges {
-			if err := checkRange(part.Offset, int64(len(part.Destination)), entry.shareLength); err != nil {
-				return err
-			}
+		if err := checkRanges(ranges, entry.shareLength); err != nil {
+			return err
 		}
-		err = s.readEntryRanges(id, &entry, ranges)
+		if r.isForClient && entry.isExtent() {
+			err = s.readExtentRanges(id, &entry, ranges)
+		} else {
+			err = s.readEntryRanges(id, &entry, ranges)
+		}
 		if err == nil {
+			if r.isForClient {
+				s.recentRanges.MarkRecent(id, getLongestRange(ranges))
+			}
 			return nil
 		}
 		// Otherwise a compaction or a deletion overlapped the read.
@@ -78,6 +88,15 @@ func (s *Store) isDamage(err error) bool {
 		return code == errcode.Corrupt
 	}
 	return errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, fs.ErrNotExist) || s.monitor.IsLocalDamage(err)
+}
+
+func checkRanges(ranges []ReadRange, shareLength int64) error {
+	for _, part := range ranges {
+		if err := checkRange(part.Offset, int64(len(part.Destination)), shareLength); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkRange checks that a range consists of whole blocks of a share of length shareLength.
@@ -116,12 +135,78 @@ func (s *Store) readEntryRanges(id segment.ID, entry *entry, ranges []ReadRange)
 		}
 		remaining = remaining[count:]
 	}
+	return s.verifyRanges(id, entry, ranges)
+}
+
+func (s *Store) verifyRanges(id segment.ID, entry *entry, ranges []ReadRange) error {
 	for _, part := range ranges {
 		if err := s.options.VerifyBlocks(id, entry.owner.Value().Dimension, part.Offset, part.Destination); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// readExtentRanges is readEntryRanges with readahead for the longest of ranges, and with the cache of key blocks.
+func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange) error {
+	if ranges = s.takeCachedKeyBlock(entry, ranges); len(ranges) == 0 {
+		return nil
+	}
+	file, err := s.acquireFile(entry.getFileKey())
+	if err != nil {
+		return err
+	}
+	defer s.files.releaseFile(file)
+	file.disableReadahead.Do(func() { disk.DisableReadahead(file.Fd()) })
+	rows := getLongestRange(ranges)
+	window := file.tracker.PlanWindow(rows, entry.shareLength)
+	file.tracker.RecordRead(rows, window)
+	if !window.IsEmpty() {
+		if window.Start < maxReadGap {
+			window.Start = 0 // The key block then needs no seek.
+		}
+		prefetchRange(file, byterange.New(entry.getShareOffset()+window.Start, entry.getShareOffset()+window.End))
+		s.recentRanges.MarkRecent(id, window)
+	}
+	if err := s.readEntryRanges(id, entry, ranges); err != nil {
+		return err
+	}
+	if len(ranges[0].Destination) > 0 && ranges[0].Offset == 0 {
+		s.keyBlocks.Add(entry.fileNumber, [segment.KeyBlockSize]byte(ranges[0].Destination))
+		if current, _ := s.findCachedEntry(id); current.fileNumber != entry.fileNumber {
+			s.keyBlocks.Remove(entry.fileNumber) // An erasure has overlapped the read.
+		}
+	}
+	// The caller keeps its slot in the queue until the disk has finished the window.
+	if !window.IsEmpty() && s.queue.IsCongested() {
+		_ = readFull(file, make([]byte, 1), entry.getShareOffset()+window.End-1)
+	}
+	return nil
+}
+
+// takeCachedKeyBlock fills the first of ranges if it is a cached key block, and returns those that remain to be read.
+func (s *Store) takeCachedKeyBlock(entry *entry, ranges []ReadRange) []ReadRange {
+	if len(ranges) > 0 && ranges[0].Offset == 0 && len(ranges[0].Destination) == segment.KeyBlockSize &&
+		s.keyBlocks.Copy(entry.fileNumber, ranges[0].Destination) {
+		return ranges[1:]
+	}
+	return ranges
+}
+
+func getLongestRange(ranges []ReadRange) (longest byterange.Range) {
+	for _, part := range ranges {
+		if int64(len(part.Destination)) > longest.End-longest.Start {
+			longest = byterange.New(part.Offset, part.getEnd())
+		}
+	}
+	return longest
+}
+
+// prefetchRange starts to read a range of file. Linux cuts a request to about 1 MiB, and a failure only costs time.
+func prefetchRange(file *openFile, span byterange.Range) {
+	for offset := span.Start; offset < span.End; offset += diskqueue.StepSize {
+		_ = file.Prefetch(offset, min(diskqueue.StepSize, span.End-offset))
+	}
 }
 
 // countNearRanges returns how many of the first ranges one read covers. Long ranges are not worth a copy.
@@ -175,10 +260,16 @@ const maxRequiredCacheHitCount = 4
 // TryReadRanges is ReadRanges for ranges that are in the page cache, of a file that was read recently. It never waits for
 // the disk. It returns false in every other case, errors included, which ReadRanges then handles.
 func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
-	// A miss makes the kernel read that range alone, ahead of the one read that covers them all.
-	isCombinable := countNearRanges(ranges) > 1
 	entry, found := s.findCachedEntry(id)
-	if !found || isCombinable && s.requiredCacheHitCount.Load() > 0 {
+	if !found {
+		return false
+	}
+	if entry.isExtent() {
+		ranges = s.takeCachedKeyBlock(&entry, ranges)
+	}
+	// A miss makes the kernel read that range alone, ahead of the one read that covers them all, and ahead of the queue.
+	isCombinable, rows := countNearRanges(ranges) > 1, getLongestRange(ranges)
+	if isCombinable && s.requiredCacheHitCount.Load() > 0 || s.queue.IsCongested() && !s.recentRanges.IsRecent(id, rows.Start) {
 		return false
 	}
 	// A miss starts readahead, which waits for the lock of the file that punching a hole holds across disk reads.
@@ -193,6 +284,9 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 		return false
 	}
 	defer s.files.releaseFile(file)
+	if entry.isExtent() && !file.tracker.PlanWindow(rows, entry.shareLength).IsEmpty() {
+		return false
+	}
 	for _, part := range ranges {
 		if len(part.Destination) == 0 || checkRange(part.Offset, int64(len(part.Destination)), entry.shareLength) != nil ||
 			!disk.ReadCached(file.Fd(), part.Destination, entry.getShareOffset()+part.Offset) ||
@@ -202,6 +296,9 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 			}
 			return false
 		}
+	}
+	if s.recentRanges.MarkRecent(id, rows); entry.isExtent() {
+		file.tracker.RecordRead(rows, byterange.Range{})
 	}
 	// A deletion may have erased the bytes during the read.
 	current, _ := s.findCachedEntry(id)

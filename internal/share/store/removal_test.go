@@ -82,7 +82,7 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// The name is new, or the range holds no share.
 		"createFile: Create", "openForWriting: OpenReadWrite", "createLog: createFile", "createLog: removeFile", "openStagingFile: createFile", "openStagingFile: reopenForWriting",
 		"reopenForWriting: openForWriting", "openExtentFile: createFile", "openExtentFile: reopenForWriting", "openForExtension: reopenForWriting",
-		"completeFile: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureLabel: openForWriting",
+		"completeFiles: Rename", "writeQuarantineFile: createFile", "writeQuarantineFile: Rename", "ensureLabel: openForWriting",
 		"writeAndSync: writeZeros", "clearMark: modifyLog", "clearMark: writeZeros", "renumberLogs: Rename",
 		// The file holds no share.
 		"createMarker: createFile", "ConvertFormat: Rename", "loadShares: discardIndex", "discardIndex: Remove", "discardIndex: RemoveAll",

@@ -2,12 +2,10 @@ package store
 
 import (
 	"cmp"
-	"context"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -35,56 +33,25 @@ const (
 
 // WriteRepaired is Write for a range that repair has rebuilt.
 func (s *Store) WriteRepaired(descriptor segment.Descriptor, offset int64, data []byte, shareLength int64, mode RepairMode) (bool, error) {
+	return s.writeRange(s.newRepairWrite(&RepairedRange{Descriptor: descriptor, ShareLength: shareLength, Mode: mode, Data: data, Offset: offset}))
+}
+
+// newRepairWrite omits the key block.
+func (s *Store) newRepairWrite(added *RepairedRange) RangeWrite {
 	origin := FromRepair
-	if mode == Replacement || mode == UnverifiedReplacement {
+	if added.Mode == Replacement || added.Mode == UnverifiedReplacement {
 		origin = FromReplacement
 	}
-	if descriptor.IsExtent && origin == FromReplacement {
+	if added.Descriptor.IsExtent && origin == FromReplacement {
 		// Nothing of a verified extent is replaced, but it may be extended.
-		if info, _ := s.Stat(descriptor.ComputeID()); info.Length > 0 && info.UnverifiedSince.IsZero() && info.Length < shareLength {
+		if info, _ := s.Stat(added.Descriptor.ComputeID()); info.Length > 0 && info.UnverifiedSince.IsZero() && info.Length < added.ShareLength {
 			origin = FromRepair
 		}
 	}
-	return s.writeRange(RangeWrite{
-		Descriptor: &descriptor, Origin: origin, IsUnverified: mode == Unverified || mode == UnverifiedReplacement,
-		Offset: offset, Data: data, ShareLength: shareLength,
-	})
-}
-
-// RepairedRange holds the arguments and the result of the write of one share's part in a repair job.
-type RepairedRange struct {
-	Descriptor segment.Descriptor
-	// ShareLength is the length that the share has once all its ranges have arrived. For an extent that is stored with a lower length,
-	// only the ranges from that length on are needed, and the first of them closes the share. A replacement needs those from its VerifiedLength on.
-	ShareLength int64
-	Mode        RepairMode
-	// KeyBlock and Data may be empty. Offset is that of Data in the share.
-	KeyBlock, Data []byte
-	Offset         int64
-
-	// IsStored is true only if the share is durable with ShareLength.
-	IsStored bool
-	Err      error
-}
-
-// WriteRepairedBatch is WriteRepaired for the ranges of a job. The shares that it and concurrent calls complete have one commit.
-// order is that of ReadBatch.
-func (s *Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []RepairedRange) {
-	var writes errgroup.Group
-	writes.SetLimit(32)
-	for index := range ranges {
-		writes.Go(func() error {
-			added := &ranges[index]
-			if added.Err = ctx.Err(); added.Err == nil && len(added.KeyBlock) > 0 {
-				added.IsStored, added.Err = s.WriteRepaired(added.Descriptor, 0, added.KeyBlock, added.ShareLength, added.Mode)
-			}
-			if added.Err == nil && len(added.Data) > 0 {
-				added.IsStored, added.Err = s.WriteRepaired(added.Descriptor, added.Offset, added.Data, added.ShareLength, added.Mode)
-			}
-			return nil
-		})
+	return RangeWrite{
+		Descriptor: &added.Descriptor, Origin: origin, IsUnverified: added.Mode == Unverified || added.Mode == UnverifiedReplacement,
+		Offset: added.Offset, Data: added.Data, ShareLength: added.ShareLength,
 	}
-	_ = writes.Wait() // The errors are in ranges.
 }
 
 // replaceRecord quarantines the stored share and appends added, unless more than the keptLength bytes that they have in common are

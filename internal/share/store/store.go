@@ -27,8 +27,10 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/deletemark"
 	"github.com/tinmoor/coset/internal/share/store/disk"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/index"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/readcache"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 	"github.com/tinmoor/coset/internal/share/store/statefile"
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
@@ -87,11 +89,12 @@ type Usage struct {
 }
 
 // Store is safe for concurrent use. The lock order is foreignSearch, restoreMutex, a staging's mutex (a repair's before
-// a client's), lockCommit, maintenanceMutex,
+// a client's), lockCommit, the queue's turn, maintenanceMutex,
 // appendMutex, entryMutex. Only the locks of type wait.Mutex are held across I/O.
 type Store struct {
 	options Options
 	monitor *disk.Monitor
+	queue   *diskqueue.Queue
 	// fs is the monitor's file system.
 	fs          vfs.FS
 	diskID      topology.DiskID
@@ -142,7 +145,10 @@ type Store struct {
 	// unremovedFiles holds the files whose removal has failed. entryMutex guards it.
 	unremovedFiles map[fileKey]struct{}
 
-	stagings *staging.Table
+	stagings      *staging.Table
+	repairCommits repairCommits
+	recentRanges  readcache.RecentRanges
+	keyBlocks     readcache.KeyBlocks
 	commitLocks
 }
 
@@ -151,6 +157,9 @@ func (s *Store) GetDiskID() topology.DiskID { return s.diskID }
 
 // GetMonitor returns the monitor of the store's disk. The caller runs it.
 func (s *Store) GetMonitor() *disk.Monitor { return s.monitor }
+
+// GetQueue returns the queue of the store's disk. The caller of ReadRanges for a client passes it first.
+func (s *Store) GetQueue() *diskqueue.Queue { return s.queue }
 
 // CheckHealth returns errcode.ErrUnavailable while the disk counts as lost. The store then takes no share, and what
 // Stat finds may be unreadable.

@@ -57,6 +57,8 @@ type RangeWrite struct {
 	Data                []byte
 	// TakeData, if it is set, transfers the buffer that holds Data to the store, which saves a copy.
 	TakeData func() *buffer.Buffer
+	// order is that of WriteRepairedBatch.
+	order int64
 
 	// IsExecuted is false if the write needs WaitAsNeeded. IsStored is true only if the whole share is durable.
 	IsExecuted, IsStored bool
@@ -87,19 +89,24 @@ func (s *Store) WriteRanges(writes []RangeWrite, mode WaitMode) {
 	}
 	for index := range writes {
 		write := &writes[index]
-		isWhole := write.Offset == 0 && write.ShareLength == int64(len(write.Data)) && write.ShareLength <= s.options.InlineLength &&
-			!write.Origin.isReplacing() && !write.Descriptor.IsExtent
+		isWhole := write.Offset == 0 && s.isWholeSmallShare(write, 0)
 		if mode == WaitForOneCommit && !isWhole || mode == WaitNever && (write.ShareLength >= 0 || len(write.Data) == 0) {
 			continue
 		}
 		key := makeStagingKey(write.Descriptor.ComputeID(), write.Origin)
-		if !s.admitWrite(key, write, mode) || isWhole && s.joinGroup(&group, key.ID, write) || mode == WaitForOneCommit {
+		if !s.admitWrite(key, write, mode) || isWhole && s.joinGroup(&group, key.ID, write, nil) || mode == WaitForOneCommit {
 			continue
 		}
 		s.commitGroup(&group) // A staging may wait for one of the group's commit locks.
 		s.stageWrite(key, write, mode)
 	}
 	s.commitGroup(&group)
+}
+
+// isWholeSmallShare reports whether write, with keyLength further bytes, is a new share that fits in its record.
+func (s *Store) isWholeSmallShare(write *RangeWrite, keyLength int) bool {
+	return write.ShareLength == int64(keyLength+len(write.Data)) && write.ShareLength <= s.options.InlineLength &&
+		!write.Origin.isReplacing() && !write.Descriptor.IsExtent
 }
 
 // Write is WriteRanges for one range, with WaitAsNeeded.
@@ -195,10 +202,13 @@ func (s *Store) stageRange(staged *staging.Share, write *RangeWrite, mode WaitMo
 	}
 	ranges := append(staged.ListDeferred(), staging.Range{Offset: write.Offset, Data: buffer.Wrap(write.Data)})
 	if isInline && staged.IsComplete() {
-		return s.commitStaging(staged, ranges)
+		return s.commitStaging(staged, ranges, write.order)
 	}
-	if err := s.writeToFile(staged, ranges); err != nil || !staged.IsComplete() {
+	if err := s.writeToFile(staged, ranges); err != nil {
 		return err
 	}
-	return s.commitStaging(staged, nil)
+	if staged.IsComplete() {
+		return s.commitStaging(staged, nil, write.order)
+	}
+	return s.startWriteback(staged, write.order)
 }

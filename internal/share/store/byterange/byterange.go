@@ -12,6 +12,9 @@ type Range struct{ Start, End int64 }
 // New returns the range from start to end.
 func New(start, end int64) Range { return Range{start, end} }
 
+// IsEmpty reports whether the range has no byte.
+func (e Range) IsEmpty() bool { return e.End <= e.Start }
+
 // Add adds a range to a sorted list of disjoint ranges, and merges those that it touches.
 func Add(ranges []Range, added Range) []Range {
 	first := findRange(ranges, added.Start)

@@ -48,3 +48,10 @@ func EvictCached(descriptor uintptr) {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // It fails only for a descriptor that is no regular file.
 	}
 }
+
+// DisableReadahead makes the kernel read only the requested pages of an open file.
+func DisableReadahead(descriptor uintptr) {
+	if descriptor != vfs.InvalidFd {
+		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_RANDOM) // As in EvictCached.
+	}
+}

@@ -15,3 +15,6 @@ func GetAllocatedSize(info fs.FileInfo) int64 { return info.Size() }
 
 // EvictCached does nothing on this platform.
 func EvictCached(uintptr) {}
+
+// DisableReadahead does nothing on this platform.
+func DisableReadahead(uintptr) {}

@@ -141,12 +141,17 @@ func (s *Share) GetEnd() int64 {
 	return s.ranges[len(s.ranges)-1].End
 }
 
-// GetFirstRangeEnd returns the end of the first of the disjoint ranges, of which there must be one.
-func (s *Share) GetFirstRangeEnd() int64 { return s.ranges[0].End }
+// GetPrefixLength returns the end of the range that starts the share, or 0.
+func (s *Share) GetPrefixLength() int64 {
+	if len(s.ranges) == 0 || s.ranges[0].Start > 0 {
+		return 0
+	}
+	return s.ranges[0].End
+}
 
-// IsComplete reports whether the ranges, of which there must be one, cover the share.
+// IsComplete reports whether the ranges cover the share.
 func (s *Share) IsComplete() bool {
-	return s.Length >= 0 && s.ranges[0].Start == 0 && s.ranges[0].End >= s.Length
+	return s.Length >= 0 && s.GetPrefixLength() >= s.Length
 }
 
 // SetFileNumber must precede the creation of the file.

@@ -34,7 +34,7 @@ func runRequest(ctx context.Context, q *Queue, caller string) (time.Duration, er
 func TestOverloadByOneCallerKeepsTheGoodputAndDelaysNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const requestCount = 6000 // 3 times what 2 slots serve in 10 s
-		q := New("requests", 2)
+		q := New("the test", "requests", 2)
 		var requests sync.WaitGroup
 		var admittedCount, lateRefusalCount atomic.Int64
 		for index := range requestCount {
@@ -61,7 +61,7 @@ func TestOverloadByOneCallerKeepsTheGoodputAndDelaysNoOther(t *testing.T) {
 
 func TestCancelledWaiterTakesNoSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		q := New("requests", 1)
+		q := New("the test", "requests", 1)
 		release, err := q.Acquire(t.Context(), "first", maxWait)
 		require.NoError(t, err)
 		ctx, cancel := context.WithTimeout(t.Context(), holdTime)

@@ -16,11 +16,10 @@ const holdTimeSmoothing = 32
 
 // Queue is safe for concurrent use.
 type Queue struct {
-	name      string
-	slotCount int
+	owner, name string
 
-	mutex                  sync.Mutex
-	heldCount, waiterCount int
+	mutex                             sync.Mutex
+	slotCount, heldCount, waiterCount int
 	// meanHoldTime is the moving average of the time between an admission and its release.
 	meanHoldTime time.Duration
 	// turns holds the *callerQueue of each caller that has waiters, the next one first.
@@ -40,9 +39,9 @@ type waiter struct {
 	isAdmitted bool
 }
 
-// New returns a Queue that admits slotCount requests at a time. name is the plural noun for them in errors.
-func New(name string, slotCount int) *Queue {
-	return &Queue{name: name, slotCount: slotCount, callers: map[string]*callerQueue{}}
+// New returns a Queue that admits slotCount requests at a time. In errors, owner is what is overloaded and name the plural noun for them.
+func New(owner, name string, slotCount int) *Queue {
+	return &Queue{owner: owner, name: name, slotCount: slotCount, callers: map[string]*callerQueue{}}
 }
 
 // Acquire waits for a slot, which the caller must release. It fails with errcode.ErrOverloaded when maxWait has passed or ctx
@@ -53,7 +52,7 @@ func (q *Queue) Acquire(ctx context.Context, caller string, maxWait time.Duratio
 	if q.heldCount < q.slotCount {
 		q.heldCount++
 	} else if ctx.Err() != nil || q.estimateWaitLocked(caller) > maxWait || !q.waitForTurnLocked(ctx, caller, maxWait) {
-		return nil, errcode.New(errcode.Overloaded, "the catalog is overloaded: %d %s wait; retry later", q.waiterCount, q.name)
+		return nil, errcode.New(errcode.Overloaded, "%s is overloaded: %d %s wait; retry later", q.owner, q.waiterCount, q.name)
 	}
 	startTime := time.Now()
 	return func() { q.releaseSlot(time.Since(startTime)) }, nil
@@ -100,18 +99,29 @@ func (q *Queue) removeWaiterLocked(own *callerQueue, element *list.Element) *wai
 	return request
 }
 
-// releaseSlot passes the slot to the oldest request of the next caller.
+// SetSlotCount changes the number of slots, which must be positive. Requests above it keep theirs until they release them.
+func (q *Queue) SetSlotCount(slotCount int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.slotCount = slotCount
+	q.admitWaitersLocked()
+}
+
 func (q *Queue) releaseSlot(holdTime time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.meanHoldTime += (holdTime - q.meanHoldTime) / holdTimeSmoothing
-	if q.waiterCount == 0 {
-		q.heldCount--
-		return
+	q.heldCount--
+	q.admitWaitersLocked()
+}
+
+// admitWaitersLocked passes each free slot to the oldest request of the next caller.
+func (q *Queue) admitWaitersLocked() {
+	for ; q.heldCount < q.slotCount && q.waiterCount > 0; q.heldCount++ {
+		next := q.turns.Front().Value.(*callerQueue)
+		q.turns.MoveToBack(next.turn)
+		request := q.removeWaiterLocked(next, next.waiters.Front())
+		request.isAdmitted = true
+		close(request.admitted)
 	}
-	next := q.turns.Front().Value.(*callerQueue)
-	q.turns.MoveToBack(next.turn)
-	request := q.removeWaiterLocked(next, next.waiters.Front())
-	request.isAdmitted = true
-	close(request.admitted)
 }
