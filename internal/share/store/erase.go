@@ -231,7 +231,7 @@ func (s *Store) removeFile(key fileKey) error {
 		err = s.fs.Remove(s.getFilePath(key))
 	}
 	s.files.evictFile(key)
-	s.keyBlocks.Remove(key.fileNumber)
+	s.keyBlocks.Evict(key.fileNumber)
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

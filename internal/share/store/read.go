@@ -174,7 +174,7 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 	if len(ranges[0].Destination) > 0 && ranges[0].Offset == 0 {
 		s.keyBlocks.Add(entry.fileNumber, [segment.KeyBlockSize]byte(ranges[0].Destination))
 		if current, _ := s.findCachedEntry(id); current.fileNumber != entry.fileNumber {
-			s.keyBlocks.Remove(entry.fileNumber) // An erasure has overlapped the read.
+			s.keyBlocks.Evict(entry.fileNumber) // An erasure has overlapped the read.
 		}
 	}
 	// The caller keeps its slot in the queue until the disk has finished the window.

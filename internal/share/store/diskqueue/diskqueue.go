@@ -1,5 +1,5 @@
 // Package diskqueue orders the work of one disk before it reaches the kernel, whose own queue then stays short. So a voter's log, which
-// does not pass here, waits for a few operations only. journal/decisions/disk-queue.md has the measurements.
+// does not pass here, waits for a few operations only.
 package diskqueue
 
 import (

@@ -20,7 +20,8 @@ func countDiskReads(reads []byterange.Range) (requestCount int, byteCount int64)
 		window := tracker.PlanWindow(read, shareLength)
 		tracker.RecordRead(read, window)
 		for _, requested := range []byterange.Range{window, read} {
-			if !requested.IsEmpty() && !(byterange.ContainsOffset(cached, requested.Start) && byterange.ContainsOffset(cached, requested.End-1)) {
+			isCached := byterange.ContainsOffset(cached, requested.Start) && byterange.ContainsOffset(cached, requested.End-1)
+			if !requested.IsEmpty() && !isCached {
 				requestCount, cached = requestCount+1, byterange.Add(cached, requested)
 			}
 		}

@@ -45,8 +45,8 @@ func (k *KeyBlocks) Copy(fileNumber uint64, destination []byte) bool {
 	return isCached
 }
 
-// Remove must be called when the block of a file is erased or changed.
-func (k *KeyBlocks) Remove(fileNumber uint64) {
+// Evict must be called when the block of a file is erased or changed.
+func (k *KeyBlocks) Evict(fileNumber uint64) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	delete(k.blocks, fileNumber)
