@@ -48,6 +48,7 @@ const (
 	AuditConfirmErasure      AuditAction = "confirm-erasure"
 	AuditConfirmDestroyed    AuditAction = "confirm-destroyed"
 	AuditRequestScrub        AuditAction = "request-scrub"
+	AuditChangeHolder        AuditAction = "change-holder"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -58,6 +59,7 @@ var AuditActions = []AuditAction{
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
+	AuditChangeHolder,
 }
 
 // AuditRecord is one entry of the audit log.

@@ -80,7 +80,9 @@ type RepairProgress struct {
 type GroupReport struct {
 	Group   topology.GroupID
 	Members []MemberReport // by slot
-	Repair  RepairProgress
+	// Spares holds, by slot, the spares that answered in place of primaries.
+	Spares map[uint8]topology.ServerID `cbor:",omitempty"`
+	Repair RepairProgress
 	// DiskServiceTime is the median of the members.
 	DiskServiceTime time.Duration
 	// RepairTimeLeft is 0 unless the group rebuilds at a steady rate.
@@ -100,6 +102,8 @@ type GroupUpdate struct {
 	Rebuild Rebuild `cbor:",omitempty"`
 	// ExpectedMoves lists the moves to the group that start soon, unless a lost group returns first.
 	ExpectedMoves []ExpectedMove `cbor:",omitempty"`
+	// ReturningSlots holds the slots that spares serve although their primaries run again.
+	ReturningSlots []uint8 `cbor:",omitempty"`
 }
 
 // ExpectedMove is a prediction, on which nothing but the opening of connections may depend.
@@ -144,7 +148,10 @@ type Status struct {
 	BlockedBuckets []string  `cbor:",omitempty"`
 	DelayEnds      DelayEnds `cbor:",omitempty"`
 	// Groups has the groups that reported to this leader, in ascending order.
-	Groups []GroupStatus
+	Groups   []GroupStatus
+	Standbys []StandbyStatus `cbor:",omitempty"`
+	// TermDuration is the time for which this leader has received reports.
+	TermDuration time.Duration `cbor:",omitempty"`
 }
 
 // DelayEnds holds the time until each temporary delay of repair ends. A permanent or absent one has 0.

@@ -19,7 +19,8 @@ func newDevCommand() *cobra.Command {
 		Long: `Run a cluster of server processes on loopback addresses, and inject faults.
 
 A TARGET is g03s07 (one server), g03 (a group), z1 (a zone) or all.
-Groups and slots count from 0, and group g is in zone g mod 5.`,
+Groups and slots count from 0, and group g is in zone g mod 5.
+g03x00 is a spare of g03, and belongs to the targets g03, z3 and all.`,
 	}
 	directory := dev.PersistentFlags().String("dir", "", "`DIRECTORY` of the cluster (required)")
 	addAction := func(use, short string, arguments cobra.PositionalArgs, run func(*cobra.Command, *devcluster.Cluster, []string) error) {
@@ -92,7 +93,8 @@ Later, start the stopped servers among the targets. The flags for size, ports, t
 	}
 	flags := command.Flags()
 	flags.IntVar(&options.GroupCount, "groups", devcluster.DefaultGroupCount, "number of groups of 15 servers")
-	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first `PORT`; each server takes one")
+	flags.IntVar(&options.SpareCount, "spares", devcluster.DefaultSpareCount, "number of spares in each group, which serve in place of servers that stay down")
+	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first `PORT`; each server takes one, and then each spare")
 	flags.IntVar(&options.MetricsBasePort, "metrics-base-port", 0, "first `PORT` of the servers' metrics endpoints (default none)")
 	base.RegisterTimingFlags(command, &options.Timing)
 	base.RegisterThresholdFlag(command, &options.LocalRepairThreshold)
@@ -121,18 +123,19 @@ func printDevServers(command *cobra.Command, cluster *devcluster.Cluster, target
 	if err != nil {
 		return err
 	}
-	servers := config.ListServers()
-	if len(targets) > 0 {
-		if servers, _, err = config.ResolveTargets(targets); err != nil {
-			return err
-		}
+	if len(targets) == 0 {
+		targets = []string{devcluster.AllServers}
+	}
+	servers, _, err := config.ResolveMachineTargets(targets)
+	if err != nil {
+		return err
 	}
 	for _, server := range servers {
 		state, err := cluster.GetProcessState(server)
 		if err != nil {
 			return err
 		}
-		address, _ := config.GetAddress(server)
+		address, _ := config.GetMachineAddress(server)
 		fmt.Fprintln(command.OutOrStdout(), server, address, state)
 	}
 	return nil

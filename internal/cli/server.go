@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +17,7 @@ import (
 func newServerCommand(flags *base.Flags) *cobra.Command {
 	return &cobra.Command{
 		Use:   "server --config FILE",
-		Short: "Run one storage server in the foreground",
+		Short: "Run one storage server, or a spare, in the foreground",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			path, err := flags.GetConfigPath()
@@ -44,7 +45,15 @@ func runServer(command *cobra.Command, settings config.Server) error {
 		defer file.Release() //nolint:errcheck // The lock also ends with the process.
 		markReady = file.MarkReady
 	}
-	running, err := server.Start(settings, server.Options{Logger: slog.Default(), ReadProcessTime: throttle.ReadProcessTime})
+	options := server.Options{Logger: slog.Default(), ReadProcessTime: throttle.ReadProcessTime}
+	markReady = sync.OnceValue(markReady)
+	settings, err := server.WaitForSlot(command.Context(), settings, options, markReady)
+	if command.Context().Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	running, err := server.Start(settings, options)
 	if err != nil {
 		return err
 	}

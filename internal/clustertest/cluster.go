@@ -40,6 +40,8 @@ const (
 // Options describe a cluster. The zero value gives 5 groups with the production durations and unlimited links.
 type Options struct {
 	GroupCount int
+	// SpareCount is the number of spares in each group. A target that is a group or a zone includes them.
+	SpareCount int
 	// Network holds the delays. Its Seed also selects what a power loss keeps.
 	Network memnet.Options
 	// Timing overrides the production durations with its non-zero fields.
@@ -104,6 +106,16 @@ func New(test testing.TB, options Options) *Cluster {
 	for _, id := range c.config.ListServers() {
 		c.nodes[id] = &node{id: id, host: c.Network.AddHost(getHostName(id), c.config.FindGroup(id.Group).Zone), disk: memdisk.New()}
 	}
+	for _, group := range c.config.Groups {
+		for number := range options.SpareCount {
+			id := topology.NewSpareID(group.ID, number)
+			c.nodes[id] = &node{id: id, host: c.Network.AddHost(getHostName(id), group.Zone), disk: memdisk.New()}
+			c.nodes[id].newSpareCredentials = c.Identity.AddSpare(id, fmt.Sprintf("%s:%d", getHostName(id), serverPort))
+		}
+	}
+	if options.SpareCount > 0 {
+		c.config = c.Identity.GetConfig()
+	}
 	for _, id := range c.config.InitialVoters {
 		require.NoError(test, c.nodes[id].disk.CreateDirectory(DataDirectory, config.BootstrapFileName))
 	}
@@ -145,7 +157,7 @@ func (c *Cluster) GetConfig() *topology.Config { return c.config }
 
 // ResolveTargets returns the servers that targets name, in ascending order.
 func (c *Cluster) ResolveTargets(targets ...string) []topology.ServerID {
-	servers, _, err := c.config.ResolveTargets(targets)
+	servers, _, err := c.config.ResolveMachineTargets(targets)
 	require.NoError(c.test, err)
 	return servers
 }

@@ -79,7 +79,7 @@ func (c *Cluster) resolveHosts(targets []string) map[*memnet.Host]bool {
 			hosts[c.labs[index].Host] = true
 			continue
 		}
-		servers, zones, err := c.config.ResolveTargets([]string{target})
+		servers, zones, err := c.config.ResolveMachineTargets([]string{target})
 		require.NoError(c.test, err)
 		for _, id := range servers {
 			hosts[c.nodes[id].host] = true

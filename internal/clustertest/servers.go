@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,6 +28,8 @@ type node struct {
 	disk *memdisk.Disk
 	// credentials last as long as the disk, which stores the newest signed configuration in production.
 	credentials *identity.Credentials
+	// newSpareCredentials is set for a spare, whose key the configuration names.
+	newSpareCredentials func() *identity.Credentials
 	// process is nil while the server is stopped on purpose.
 	process *process
 	// failure is the error with which the server last stopped itself or failed to start.
@@ -43,7 +46,7 @@ type process struct {
 	started, exited chan struct{}
 }
 
-// GetServer returns a running server, or nil.
+// GetServer returns a running server, or nil. A spare is one only after its takeover.
 func (c *Cluster) GetServer(id topology.ServerID) *server.Server {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -83,7 +86,9 @@ func (c *Cluster) Launch(targets ...string) {
 }
 
 func (c *Cluster) launchLocked(node *node) *process {
-	if node.credentials == nil {
+	if node.id.IsSpare() {
+		node.credentials = node.newSpareCredentials() // Those of the last run have its takeover.
+	} else if node.credentials == nil {
 		peer := identity.NewServerPeer(node.id, node.host.Zone)
 		peer.NotAfter = time.Now().Add(certificateLifetime)
 		node.credentials = c.Identity.NewCredentials(peer)
@@ -111,10 +116,17 @@ func newDial(endpoint *memnet.Endpoint) func(context.Context, topology.ServerID,
 
 // runServer serves until ctx ends or the server fails.
 func (c *Cluster) runServer(ctx context.Context, id topology.ServerID, run *process, settings config.Server, options server.Options) error {
+	if c.options.ConfigureServer != nil && id.IsSpare() {
+		c.options.ConfigureServer(id, &settings, &options)
+	}
+	markStarted := sync.OnceValue(func() error { close(run.started); return nil })
 	var started *server.Server
-	var err error
-	if options.Listener, err = run.endpoint.Listen(serverPort); err == nil {
-		if c.options.ConfigureServer != nil {
+	settings, err := server.WaitForSlot(ctx, settings, options, markStarted)
+	if err == nil {
+		options.Listener, err = run.endpoint.Listen(serverPort)
+	}
+	if err == nil {
+		if c.options.ConfigureServer != nil && !id.IsSpare() {
 			c.options.ConfigureServer(id, &settings, &options)
 		}
 		started, err = server.Start(settings, options)
@@ -122,7 +134,7 @@ func (c *Cluster) runServer(ctx context.Context, id topology.ServerID, run *proc
 	c.mutex.Lock()
 	run.server = started
 	c.mutex.Unlock()
-	close(run.started)
+	_ = markStarted()
 	if err != nil {
 		return err
 	}

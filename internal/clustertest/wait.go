@@ -2,6 +2,7 @@ package clustertest
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -41,7 +42,7 @@ func (c *Cluster) WaitUntil(timeout time.Duration, description string, condition
 func (c *Cluster) Start(targets ...string) {
 	c.test.Helper()
 	c.Launch(targets...)
-	ids := c.ResolveTargets(targets...)
+	ids := slices.DeleteFunc(c.ResolveTargets(targets...), topology.ServerID.IsSpare)
 	var pending topology.ServerID
 	isUp := PollUntil(startTimeout, func() bool {
 		ctx, cancel := context.WithTimeout(c.test.Context(), 5*time.Second)

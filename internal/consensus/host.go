@@ -72,6 +72,11 @@ func Open(options Options) (*Host, error) {
 		h.cancel()
 		return nil, fmt.Errorf("open the catalog in %s: %w", options.DataDirectory, err)
 	}
+	lineage.ExchangeEndpoint.Handle(options.Server, h.lineageStore.HandleExchange)
+	go h.lineageStore.RunFlusher()
+	if options.Client.GetCredentials().GetSelf().Spare != nil {
+		return h, nil // Its primary may still run and be a voter, so a spare is none.
+	}
 	options.Server.HandleInline(methodRaft, h.handleRaftMessage)
 	probeEndpoint.Handle(options.Server, h.handleProbe)
 	pollEndpoint.Handle(options.Server, h.handlePoll)
@@ -81,8 +86,6 @@ func Open(options Options) (*Host, error) {
 	joinEndpoint.Handle(options.Server, h.handleJoin)
 	snapshotEndpoint.Handle(options.Server, h.handleSnapshot)
 	signEndpoint.Handle(options.Server, h.handleSign)
-	lineage.ExchangeEndpoint.Handle(options.Server, h.lineageStore.HandleExchange)
-	go h.lineageStore.RunFlusher()
 	return h, nil
 }
 

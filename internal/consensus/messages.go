@@ -72,7 +72,7 @@ func (n *node) repeatsProbeLocked(message *raftpb.Message) bool {
 // checkSenderLocked verifies that message is for this member and from a member whose certificate peer holds.
 func (n *node) checkSenderLocked(peer *identity.Peer, clusterID uint64, message *raftpb.Message) error {
 	sender := quorum.MemberID(message.GetFrom())
-	if !peer.IsServer() || peer.Server != sender.GetServer() {
+	if !peer.IsServer() || peer.GetMachine() != sender.GetServer() {
 		return errcode.New(errcode.Permission, "the certificate of %s does not match catalog member %s", peer.Name, sender)
 	}
 	if clusterID != n.identity.ClusterID || message.GetTo() != uint64(n.identity.Member) {

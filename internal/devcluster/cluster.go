@@ -1,7 +1,8 @@
 // Package devcluster runs a cluster of `coset server` processes on one machine,
 // on loopback addresses, and injects faults into it.
 //
-// A target names servers: g03s07 (one server), g03 (a group), z1 (a zone) or all.
+// A target names servers: g03s07 (one server), g03 (a group), z1 (a zone) or all. A spare is g03x00,
+// and the larger targets include theirs.
 // Every operation returns once its effect holds.
 package devcluster
 
@@ -34,6 +35,8 @@ const (
 	Bucket = "genomes"
 	// DefaultGroupCount is the smallest cluster: one group per zone.
 	DefaultGroupCount = 5
+	// DefaultSpareCount is the number of spares per group of coset dev start. It heals two deaths in each group.
+	DefaultSpareCount = 2
 	// MaxGroupCount limits a cluster on one machine.
 	MaxGroupCount = 100
 	// DefaultBasePort is below the ephemeral ports of Linux, even with MaxGroupCount groups.
@@ -62,7 +65,9 @@ type Options struct {
 	// Executable is the coset binary. The default is the running program.
 	Executable string
 	GroupCount int
-	// BasePort is the port of g00s00. The other servers follow in order.
+	// SpareCount is the number of spares in each group.
+	SpareCount int
+	// BasePort is the port of g00s00. The other servers follow in order, and then the spares.
 	BasePort int
 	// MetricsBasePort, if not zero, numbers the servers' metrics endpoints in the same way.
 	MetricsBasePort int
@@ -164,7 +169,10 @@ func planServers(options Options) ([]provision.ServerEntry, error) {
 	if groupCount < shape.ZoneCount || groupCount > MaxGroupCount {
 		return nil, errcode.New(errcode.Invalid, "the group count is %d; it must be from %d to %d", groupCount, shape.ZoneCount, MaxGroupCount)
 	}
-	servers := make([]provision.ServerEntry, groupCount*shape.GroupSize)
+	if options.SpareCount < 0 || options.SpareCount > topology.MaxSpareCount {
+		return nil, errcode.New(errcode.Invalid, "the spare count is %d; it must be from 0 to %d", options.SpareCount, topology.MaxSpareCount)
+	}
+	servers := make([]provision.ServerEntry, groupCount*(shape.GroupSize+options.SpareCount))
 	if err := checkPortsFree(basePort, len(servers)); err != nil {
 		return nil, fmt.Errorf("%w; choose other ports with --base-port", err)
 	}
@@ -174,10 +182,13 @@ func planServers(options Options) ([]provision.ServerEntry, error) {
 		}
 	}
 	for index := range servers {
-		group := index / shape.GroupSize
+		id := topology.ServerID{Group: topology.GroupID(index / shape.GroupSize), Slot: uint8(index % shape.GroupSize)}
+		if position := index - groupCount*shape.GroupSize; position >= 0 {
+			id = topology.NewSpareID(topology.GroupID(position/options.SpareCount), position%options.SpareCount)
+		}
 		servers[index] = provision.ServerEntry{
-			ID:      topology.ServerID{Group: topology.GroupID(group), Slot: uint8(index % shape.GroupSize)},
-			Zone:    group % shape.ZoneCount,
+			ID:      id,
+			Zone:    int(id.Group) % shape.ZoneCount,
 			Address: formatAddress(basePort + index),
 		}
 		if options.ZoneHosts != nil {

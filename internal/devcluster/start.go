@@ -55,7 +55,7 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 	group.SetLimit(max(16, 4*runtime.GOMAXPROCS(0)))
 	for _, server := range servers {
 		// With a second processor, most requests wake a second thread. Only a voter is busy enough to use it.
-		processorCount := max(threadBudget/len(all), 1)
+		processorCount := max(threadBudget/signed.CountServers(), 1)
 		if slices.Contains(signed.InitialVoters, server) {
 			processorCount = maxProcessors
 		}
@@ -69,8 +69,12 @@ func (c *Cluster) Start(ctx context.Context, targets ...string) error {
 			return start()
 		})
 	}
-	if err := group.Wait(); err != nil || !isNew {
+	if err := group.Wait(); err != nil {
 		return err
+	}
+	if !isNew {
+		c.waitForStandbys(ctx, signed, servers)
+		return nil
 	}
 	return c.createBucket(ctx)
 }

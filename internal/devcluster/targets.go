@@ -19,7 +19,7 @@ func (c *Cluster) ResolveTargets(targets ...string) ([]topology.ServerID, error)
 	if err != nil {
 		return nil, err
 	}
-	servers, _, err := config.ResolveTargets(targets)
+	servers, _, err := config.ResolveMachineTargets(targets)
 	return servers, err
 }
 
@@ -47,7 +47,7 @@ func (c *Cluster) PartitionOneWay(direction netfault.Direction, targets ...strin
 	if err != nil {
 		return err
 	}
-	servers, zones, err := config.ResolveTargets(targets)
+	servers, zones, err := config.ResolveMachineTargets(targets)
 	if err != nil {
 		return err
 	}

@@ -19,9 +19,9 @@ type member struct {
 	hasAnswered bool
 	heartbeat   Heartbeat
 	slowness    slowness
-	// isUp is the result of selectUpSlots.
-	isUp          bool
-	arrivalNumber uint64
+	// isUp is the result of selectUpSlots, unless the member is that of selectYieldingSlot.
+	isUp, isYielding bool
+	arrivalNumber    uint64
 }
 
 func (r *member) isWorking() bool { return r.hasAnswered && r.heartbeat.DiskFailure == "" }
@@ -59,7 +59,7 @@ func (m *Monitor) coordinateGroup(ctx context.Context) {
 func (m *Monitor) setMembers(members []member) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.members, m.update, m.clusterServiceTime = members, pollRequest{}, nil
+	m.members, m.update, m.clusterServiceTime, m.returningSlots = members, pollRequest{}, nil, nil
 }
 
 func (m *Monitor) fetchHeartbeat(ctx context.Context, server topology.ServerID, request *pollRequest) (*Heartbeat, error) {
@@ -118,8 +118,12 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 
 // updateUpSlots reports whether a member has come up or gone down. The caller holds the mutex.
 func (m *Monitor) updateUpSlots() (hasChange bool) {
-	for slot, isUp := range selectUpSlots(m.members) {
-		if record := &m.members[slot]; record.isUp != isUp {
+	upSlots := selectUpSlots(m.members)
+	yieldingSlot := selectYieldingSlot(m.members, upSlots, m.returningSlots)
+	for slot, isUp := range upSlots {
+		record := &m.members[slot]
+		record.isYielding = slot == yieldingSlot
+		if isUp = isUp && !record.isYielding; record.isUp != isUp {
 			m.lastArrivalNumber++
 			record.isUp, record.arrivalNumber, hasChange = isUp, m.lastArrivalNumber, true
 		}
@@ -156,7 +160,7 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		failureCount = 0
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
-		m.clusterServiceTime, m.unreportedSince = &update.DiskServiceTime, time.Time{}
+		m.clusterServiceTime, m.unreportedSince, m.returningSlots = &update.DiskServiceTime, time.Time{}, update.ReturningSlots
 		m.mutex.Unlock()
 		m.options.SetDeadLogEnd(update.DeadLogCursor)
 		m.options.ObserveGroupUpdate(update)
@@ -169,18 +173,23 @@ func (m *Monitor) newGroupReport() *catalog.GroupReport {
 	clusterMap := m.options.Catalog.GetCachedMap()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	report := &catalog.GroupReport{Group: m.self.Group, Members: make([]catalog.MemberReport, len(m.members))}
+	report := &catalog.GroupReport{Group: m.self.Group, Members: make([]catalog.MemberReport, len(m.members)), Spares: map[uint8]topology.ServerID{}}
 	report.DiskServiceTime, _, _ = computeMedians(m.members, -1)
 	for slot, member := range m.members {
 		report.Members[slot] = member.getReport()
 		report.Members[slot].SpareBytes = member.heartbeat.SpareBytes
 		report.Members[slot].SpareReserveBytes = member.heartbeat.SpareReserveBytes
+		spare := member.heartbeat.Spare
 		if !member.isKnown {
 			if clusterMap == nil {
 				return nil
 			}
 			previous := clusterMap.GetServer(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)})
 			report.Members[slot].Up, report.Members[slot].Full = previous.Up, previous.Full
+			spare = new(clusterMap.GetHolder(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)}))
+		}
+		if spare != nil && spare.IsSpare() {
+			report.Spares[uint8(slot)] = *spare
 		}
 	}
 	return report

@@ -26,6 +26,10 @@ type Heartbeat struct {
 	SchedulingDelay time.Duration `json:"scheduling_delay_ns" cbor:"7,keyasint"`
 	// DiskProbeTime is disk.Health.ProbeTime.
 	DiskProbeTime time.Duration `json:"-" cbor:"16,keyasint,omitempty"`
+	// Spare is the machine that answers, unless it is the slot's primary.
+	Spare *topology.ServerID `json:"spare,omitempty" cbor:"100,keyasint,omitempty"`
+	// ShareTotal is the number of stored shares. Earlier releases send 0.
+	ShareTotal int64 `json:"-" cbor:"101,keyasint,omitempty"`
 	// IsBackingOff is set in the reply to a poll while the server stays out of the coordinator role.
 	IsBackingOff bool `json:"-" cbor:"15,keyasint,omitempty"`
 	// ReachedLeader is set in the reply to a poll if the server has just called the leader, which hears no report of the group.

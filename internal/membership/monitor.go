@@ -3,7 +3,7 @@
 // The lowest live slot of a group is its coordinator. It polls the other members and sends one report for the group,
 // so the catalog leader's work grows with groups, and a server's does not grow with the cluster. A server that no lower
 // slot polls becomes a coordinator itself. Two coordinators at once only repeat each other's work.
-// A server that is slow, or whose disk has failed, leaves the role to the next slot.
+// A server that is slow, or whose disk has failed, or whose slot another machine holds, leaves the role to the next slot.
 package membership
 
 import (
@@ -90,6 +90,8 @@ type Monitor struct {
 	lastArrivalNumber uint64
 	// clusterServiceTime is the DiskServiceTime of the last GroupUpdate, or nil.
 	clusterServiceTime *time.Duration
+	// returningSlots is that of the last GroupUpdate.
+	returningSlots []uint8
 }
 
 // New registers the poll method with options.Server.
@@ -128,7 +130,7 @@ func (m *Monitor) Run(ctx context.Context) {
 // getTakeoverDelay returns the time until this server is a coordinator, unless a lower slot polls it first.
 func (m *Monitor) getTakeoverDelay() time.Duration {
 	heartbeat := m.options.GetHeartbeat()
-	if heartbeat.DiskFailure != "" {
+	if heartbeat.DiskFailure != "" || m.options.Catalog.GetCachedMap().GetHolder(m.self) != m.options.Credentials.GetSelf().GetMachine() {
 		return pollInterval
 	}
 	m.mutex.Lock()

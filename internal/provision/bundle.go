@@ -32,8 +32,9 @@ const writeConcurrency = 32
 
 // bundle holds the files for one server or client, by name relative to its directory.
 type bundle struct {
-	peer  identity.Peer
-	files map[string][]byte
+	peer      identity.Peer
+	publicKey ed25519.PublicKey
+	files     map[string][]byte
 	// obsoleteFileName, if set, is removed from a directory that an earlier command has written.
 	obsoleteFileName string
 }
@@ -65,6 +66,9 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 		}
 		publicKey = key.Public().(ed25519.PublicKey)
 	}
+	if spare := i.config.FindSpare(peer.Server); spare != nil && !spare.PublicKey.Equal(publicKey) {
+		return nil, errcode.New(errcode.Config, "the key of spare %s cannot change; revoke it, and add a spare with another number", peer.Name)
+	}
 	if err := i.retireKey(peer.Name, publicKey); err != nil {
 		return nil, err
 	}
@@ -79,7 +83,7 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 	if files[config.CertificateFileName], err = i.authority.IssueCertificate(peer, publicKey); err != nil {
 		return nil, err
 	}
-	i.bundles = append(i.bundles, bundle{peer: peer, files: files})
+	i.bundles = append(i.bundles, bundle{peer: peer, publicKey: publicKey, files: files})
 	return files, nil
 }
 

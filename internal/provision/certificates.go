@@ -37,7 +37,7 @@ func (i *Issuer) enrolClients(entries []ClientEntry, isTemporary bool) error {
 	return nil
 }
 
-// RevokeCertificates revokes every certificate issued so far to the given server IDs and lab names.
+// RevokeCertificates revokes every certificate issued so far to the given server IDs and lab names. A spare also leaves the configuration.
 func (i *Issuer) RevokeCertificates(names []string) error {
 	for _, name := range names {
 		record, err := i.FindRecord(name)
@@ -54,6 +54,7 @@ func (i *Issuer) RevokeCertificates(names []string) error {
 
 func (i *Issuer) revokeSubject(peer identity.Peer) {
 	i.setRevocation(peer.GetSubject(), i.allocateSerial())
+	i.removeSpare(peer.Server)
 	i.revokedSubjects = append(i.revokedSubjects, peer.GetSubject())
 }
 

@@ -39,7 +39,8 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	if err := refuseExistingCluster(outputDirectory); err != nil {
 		return nil, err
 	}
-	groups, err := buildGroups(plan.Servers, topology.NewConfig(nil).Shape)
+	servers, spares := splitSpares(plan.Servers)
+	groups, err := buildGroups(servers, topology.NewConfig(nil).Shape)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +55,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	issuer.config.ClusterID = rand.Text()
 	issuer.config.LocalRepairThreshold = plan.LocalRepairThreshold
 	issuer.SetTiming(plan.Timing)
-	if err := cmp.Or(issuer.config.Validate(), issuer.config.ValidateTrunkLayout(), issuer.checkHosts(plan.Servers)); err != nil {
+	if err := cmp.Or(issuer.config.Validate(), issuer.config.ValidateTrunkLayout(), issuer.checkHosts(servers)); err != nil {
 		return nil, err
 	}
 	if err := issuer.createAuthority(); err != nil {
@@ -63,7 +64,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	if issuer.pendingFiles[serverSettingsFileName], err = toml.Marshal(plan.ServerSettings); err != nil {
 		return nil, err
 	}
-	for _, entry := range plan.Servers {
+	for _, entry := range servers {
 		files, err := issuer.issueServerBundle(entry)
 		if err != nil {
 			return nil, err
@@ -71,6 +72,9 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 		if slices.Contains(issuer.config.InitialVoters, entry.ID) {
 			files[bootstrapFilePath] = nil
 		}
+	}
+	if err := issuer.AddSpares(spares); err != nil {
+		return nil, err
 	}
 	administrator := ClientEntry{Name: AdministratorName, Grants: identity.Grants{identity.AllBuckets: identity.Admin}}
 	return issuer, issuer.enrolClients([]ClientEntry{administrator}, false)
@@ -94,9 +98,10 @@ func (i *Issuer) SetLocalRepairThreshold(threshold int) error {
 	return next.Validate()
 }
 
-// AddGroups adds the complete groups in entries. The number of a removed group can
+// AddGroups adds the complete groups in entries, and their spares. The number of a removed group can
 // return only in the same zone, because a server's share index never changes.
 func (i *Issuer) AddGroups(entries []ServerEntry) error {
+	entries, spares := splitSpares(entries)
 	groups, err := buildGroups(entries, i.config.Shape)
 	if err != nil {
 		return err
@@ -126,7 +131,7 @@ func (i *Issuer) AddGroups(entries []ServerEntry) error {
 			return err
 		}
 	}
-	return nil
+	return i.AddSpares(spares)
 }
 
 // ComputeDrainReceipt returns the code that a finished drain prints and that RemoveGroup requires. It guards
@@ -155,7 +160,7 @@ func (i *Issuer) RemoveGroup(id topology.GroupID, receipt string) error {
 			return errcode.New(errcode.Precondition, "without group %s, %v", id, err)
 		}
 	}
-	for _, server := range i.config.ListGroupServers(id) {
+	for _, server := range i.config.ListGroupMachines(id) {
 		i.revokeSubject(identity.NewServerPeer(server, 0))
 	}
 	i.config.Groups = next.Groups
@@ -163,7 +168,7 @@ func (i *Issuer) RemoveGroup(id topology.GroupID, receipt string) error {
 }
 
 // ReplaceServer revokes a server's certificates and issues one for a new key. An
-// empty entry.Address keeps the address. entry.Zone is ignored.
+// empty entry.Address keeps the address, and that of a spare of the group revokes the spare. entry.Zone is ignored.
 func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 	address, exists := i.config.GetAddress(entry.ID)
 	if !exists {
@@ -171,6 +176,9 @@ func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 	}
 	group := i.editConfig().FindGroup(entry.ID.Group)
 	entry.Zone, entry.Address = group.Zone, cmp.Or(entry.Address, address)
+	if err := i.revokeSpareAt(entry); err != nil {
+		return err
+	}
 	group.Addresses[entry.ID.Slot] = entry.Address
 	if err := i.config.Validate(); err != nil {
 		return err

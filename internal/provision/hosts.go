@@ -20,8 +20,8 @@ func (i *Issuer) checkHosts(added []ServerEntry) error {
 		return nil
 	}
 	serversByHost := map[string][]topology.ServerID{}
-	for _, server := range i.config.ListServers() {
-		address, _ := i.config.GetAddress(server)
+	for _, server := range append(i.config.ListServers(), i.config.ListSpares()...) {
+		address, _ := i.config.GetMachineAddress(server)
 		host := getCanonicalHost(address)
 		serversByHost[host] = append(serversByHost[host], server)
 	}
@@ -31,7 +31,7 @@ func (i *Issuer) checkHosts(added []ServerEntry) error {
 		index, _ := i.config.GetShareIndex(entry.ID)
 		hasOtherIndex := slices.ContainsFunc(servers, func(server topology.ServerID) bool {
 			otherIndex, _ := i.config.GetShareIndex(server)
-			return otherIndex != index
+			return otherIndex != index || server != entry.ID && (server.IsSpare() || entry.ID.IsSpare()) // A spare can get any index.
 		})
 		if host != loopbackHost && (hasOtherIndex || len(servers) > maxServersPerHost) {
 			return errcode.New(errcode.Config, "host %s has %d servers, among them %s and %s; whoever controls it would count as all of them, "+

@@ -39,16 +39,24 @@ type ClientEntry struct {
 }
 
 // ReadServerInventory reads a CSV file with the columns address, zone, group and
-// slot, and optionally listen_address and metrics_address.
+// slot, and optionally listen_address and metrics_address. The slots x0, x1 and so on are spares.
 func ReadServerInventory(path string) ([]ServerEntry, error) {
 	var entries []ServerEntry
 	err := readTable(path, []string{"address", "zone", "group", "slot"}, func(row tableRow) error {
 		address, addressErr := ParseAddress(row["address"])
 		zone, zoneErr := parseIndex(row, "zone", math.MaxUint8)
 		group, groupErr := parseIndex(row, "group", topology.MaxGroupCount)
-		slot, slotErr := parseIndex(row, "slot", math.MaxInt8)
+		number, isSpare := strings.CutPrefix(strings.ToLower(row["slot"]), "x")
+		if isSpare {
+			row["slot"] = number
+		}
+		slot, slotErr := parseIndex(row, "slot", topology.SpareNumberCount)
+		id := topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)}
+		if isSpare {
+			id = topology.NewSpareID(id.Group, slot)
+		}
 		entries = append(entries, ServerEntry{
-			ID:             topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)},
+			ID:             id,
 			Zone:           zone,
 			Address:        address,
 			ListenAddress:  row["listen_address"],
@@ -84,11 +92,11 @@ func ListTargetEntries(path string, targets []string) ([]ServerEntry, error) {
 	if err != nil {
 		return nil, err
 	}
-	servers, _, err := config.ResolveTargets(targets)
+	servers, _, err := config.ResolveMachineTargets(targets)
 	entries := make([]ServerEntry, len(servers))
 	for index, server := range servers {
-		group := config.FindGroup(server.Group)
-		entries[index] = ServerEntry{ID: server, Zone: group.Zone, Address: group.Addresses[server.Slot]}
+		address, _ := config.GetMachineAddress(server)
+		entries[index] = ServerEntry{ID: server, Zone: config.FindGroup(server.Group).Zone, Address: address}
 	}
 	return entries, err
 }
@@ -153,7 +161,7 @@ func buildGroups(entries []ServerEntry, shape mrlrc.Shape) ([]topology.Group, er
 		group := &groups[len(groups)-1]
 		switch {
 		case int(entry.ID.Slot) >= shape.GroupSize:
-			return nil, errcode.New(errcode.Config, "the inventory has server %s; slots are 0 to %d", entry.ID, shape.GroupSize-1)
+			return nil, errcode.New(errcode.Config, "the inventory has server %s; slots are 0 to %d, or x0, x1 and so on for spares", entry.ID, shape.GroupSize-1)
 		case group.Zone != entry.Zone:
 			return nil, errcode.New(errcode.Config, "the inventory has group %s in zones %d and %d; a group is in one zone, and group numbers are cluster-wide", group.ID, group.Zone, entry.Zone)
 		case group.Addresses[entry.ID.Slot] != "":

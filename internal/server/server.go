@@ -35,6 +35,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/shareservice"
 	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/takeover"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -87,7 +88,7 @@ type Server struct {
 	closeOnce func() error
 }
 
-// Start opens the data directory and serves until Close. It does not wait for other servers.
+// Start opens the data directory and serves until Close. It does not wait for other servers. A spare needs WaitForSlot first.
 func Start(serverConfig config.Server, options Options) (*Server, error) {
 	s := &Server{config: serverConfig, options: options, bootID: rand.Uint64(), startedAt: time.Now()}
 	s.ctx, s.stop = context.WithCancelCause(context.Background())
@@ -105,7 +106,7 @@ func (s *Server) openEnvironment() (err error) {
 	if s.Credentials, err = s.config.LoadCredentials(); err != nil {
 		return err
 	}
-	self, options := s.Credentials.GetSelf().Server, &s.options
+	self, options := s.Credentials.GetSelf().GetMachine(), &s.options
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("server", self)
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	if err := migrate.CheckDataDirectory(options.FS, s.config.DataDirectory, s.Credentials.GetConfig()); err != nil {
@@ -126,6 +127,9 @@ func (s *Server) openEnvironment() (err error) {
 
 func (s *Server) openStore() (err error) {
 	self := s.Credentials.GetSelf()
+	if err := self.RequireServer(); err != nil {
+		return err
+	}
 	shareIndex := s.Credentials.GetConfig().Shape.GetIndex(self.Zone, int(self.Server.Slot))
 	options := store.Options{
 		Server:        self.Server,
@@ -231,6 +235,11 @@ func (s *Server) startServices() (err error) {
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}
+	takeovers := takeover.NewService(takeover.ServiceOptions{
+		Options: s.getTakeoverOptions(), Server: s.TransportServer, DiskID: s.Store.GetDiskID(), SetDeadLogEnd: s.collector.SetDeadLogEnd,
+		IsDiskWorking: func() bool { return s.Store.GetMonitor().GetHealth().Failure == nil },
+	})
+	s.tasks.Go(func() { s.stop(takeovers.Run(s.ctx)) })
 	s.tasks.Go(func() { s.binding.runChecks(s.ctx, s.Monitor.GetReadyChannel()) })
 	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })
 	logger.Info("server started", "address", listener.Addr(), "share_count", s.Store.GetUsage().ShareCount)

@@ -158,8 +158,8 @@ func (m *Map) CollectSpareHolders() map[ServerID]ServerID {
 	holders := map[ServerID]ServerID{}
 	for _, group := range m.Groups {
 		for _, spare := range group.Spares {
-			if server := (ServerID{Group: group.ID, Slot: spare.Slot}); spare.IsHolder && m.GetHolder(server).IsSpare() {
-				holders[server] = m.GetHolder(server)
+			if spare.IsHolder {
+				holders[ServerID{Group: group.ID, Slot: spare.Slot}] = spare.ID
 			}
 		}
 	}

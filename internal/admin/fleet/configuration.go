@@ -228,6 +228,11 @@ func listConfigChanges(current, next *topology.Config) []string {
 			add("remove group %s", group.ID)
 		}
 	}
+	for _, spare := range next.ListSpares() {
+		if current.FindSpare(spare) == nil {
+			add("add spare %s", spare)
+		}
+	}
 	for _, subject := range slices.Sorted(maps.Keys(next.Revocations)) {
 		if next.Revocations[subject] != current.Revocations[subject] {
 			add("revoke %s", subject)

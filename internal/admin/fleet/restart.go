@@ -24,7 +24,7 @@ type RestartPlan struct {
 	AllowsRankLoss bool
 	// MinUptime skips servers that started more recently, which resumes an interrupted run.
 	MinUptime time.Duration
-	// RestartServer stops and starts one server. It is called concurrently.
+	// RestartServer stops and starts one server, or the spare that serves in its place. It is called concurrently.
 	RestartServer func(ctx context.Context, server topology.ServerID, address string) error
 }
 
@@ -115,10 +115,11 @@ func (o *Operator) restartBatch(ctx context.Context, before *clusterState, batch
 	// A failure does not cancel the other restarts, which could leave their servers stopped.
 	var restarts errgroup.Group
 	for _, server := range batch {
-		address, _ := before.config.GetAddress(server)
+		machine := before.Map.GetHolder(server)
+		address, _ := before.config.GetMachineAddress(machine)
 		restarts.Go(func() error {
-			if err := plan.RestartServer(ctx, server, address); err != nil {
-				return fmt.Errorf("restart %s: %w", server, err)
+			if err := plan.RestartServer(ctx, machine, address); err != nil {
+				return fmt.Errorf("restart %s: %w", machine, err)
 			}
 			return nil
 		})

@@ -48,6 +48,7 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		findings = appendFinding(findings, "the rebuild will miss repair_deadline at its rate so far", report.Repair.LateGroups,
 			fmt.Sprintf("add capacity to what limits it (%s)", strings.Join(report.Repair.Bottlenecks, "; ")))
 		findings = append(findings, report.listVoterFindings(credentials.GetConfig())...)
+		findings = append(findings, report.listSpareFindings()...)
 	}
 	if err := credentials.GetConfig().ValidateTrunkLayout(); err != nil {
 		addFinding(true, "run coset cluster add-group", "the zones are too uneven: %v", err)

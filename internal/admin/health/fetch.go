@@ -42,6 +42,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 	case catalogErr == nil:
 		placements := report.addCatalogStatus(config, status)
 		report.addScrubStatus(status)
+		report.addSpares(config, status)
 		report.BlockedBuckets, report.HasProtectedShares = status.BlockedBuckets, status.Map.HasProtectedShares
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config, status.Membership, status.UnconfirmedVoters...)
@@ -70,7 +71,8 @@ func fetchStatusAndConfig(ctx context.Context, cluster *session.Session) (*catal
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	status, err := cluster.Catalog.GetStatus(ctx)
-	if err == nil && status.Map.ConfigSerial > cluster.Credentials.GetConfig().Serial {
+	// The cached map also tells the transport which servers are spares.
+	if config := cluster.Credentials.GetConfig(); err == nil && (status.Map.ConfigSerial > config.Serial || len(config.ListSpares()) > 0) {
 		_, err = cluster.Catalog.RefreshMap(ctx)
 	}
 	return status, err

@@ -67,6 +67,7 @@ type Report struct {
 	Repair          RepairReport  `json:"repair"`
 	Scrub           ScrubReport   `json:"scrub"`
 	Groups          []GroupReport `json:"groups"`
+	Spares          []SpareReport `json:"spares,omitempty"`
 
 	// answerCount counts the servers that answered, with or without a working disk.
 	answerCount int
@@ -143,6 +144,8 @@ type ServerReport struct {
 	HasRevocation bool `json:"revoked,omitempty"`
 	// IsOutageUnconfirmed is set if the server timed out, but may be up for others.
 	IsOutageUnconfirmed bool `json:"unreachable_from_here,omitempty"`
+	// IsPrimaryReturning is set while a spare serves although the server's own machine runs again.
+	IsPrimaryReturning bool `json:"primary_returning,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
 	// IsNearlyFull is set if the server lacks room for an ordinary file, and the cluster refuses such files for lack of space.

@@ -106,6 +106,8 @@ func (r *Report) explainDegradation() error {
 		return fmt.Errorf("a placement lacks servers, with %d of %d servers up", r.ServersUp, r.ServersTotal)
 	case r.WriteRefusal != "" && r.WriteRefusal != errNearlyFull.Error():
 		return errors.New("writes are refused: " + r.WriteRefusal)
+	case r.findReturningPrimary() != nil:
+		return fmt.Errorf("%s is returning to its own machine", r.findReturningPrimary().ID)
 	case !r.Repair.IsSurveyComplete:
 		return errors.New("a group has not finished its survey")
 	default:

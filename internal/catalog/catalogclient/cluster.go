@@ -76,6 +76,11 @@ func (c *Client) ReportGroup(ctx context.Context, report catalog.GroupReport) (*
 	return callLeader(ctx, c, catalog.ReportGroupEndpoint, &report)
 }
 
+// ReportStandby tells the leader that the caller, a spare or a primary, runs and holds no slot.
+func (c *Client) ReportStandby(ctx context.Context, report catalog.StandbyReport) (*catalog.StandbyUpdate, error) {
+	return callLeader(ctx, c, catalog.ReportStandbyEndpoint, &report)
+}
+
 // GetStatus returns the leader's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (*catalog.Status, error) {
 	return callLeader(ctx, c, catalog.StatusEndpoint, &catalog.Empty{})

@@ -42,8 +42,9 @@ type controller struct {
 
 	mutex sync.Mutex
 	// now is the time since the start of the term. Only run writes it.
-	now     time.Duration
-	reports map[topology.GroupID]*receivedReport
+	now      time.Duration
+	reports  map[topology.GroupID]*receivedReport
+	standbys map[topology.ServerID]*standby
 	// rebuilds holds the last that each group has reported, to this leader or an earlier one.
 	rebuilds map[topology.GroupID]catalog.Rebuild
 	// expectedChanges is replaced, never modified.
@@ -59,7 +60,7 @@ type controller struct {
 }
 
 func newController(service *Service, status consensus.Status) *controller {
-	return &controller{service: service, initial: status, reports: map[topology.GroupID]*receivedReport{}}
+	return &controller{service: service, initial: status, reports: map[topology.GroupID]*receivedReport{}, standbys: map[topology.ServerID]*standby{}}
 }
 
 // run returns when the term or ctx ends.

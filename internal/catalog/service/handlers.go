@@ -26,6 +26,7 @@ func (s *Service) registerHandlers() {
 	s.registerPartPages()
 	s.registerRecentReplacement()
 	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
+	registerHandler(s, catalog.ReportStandbyEndpoint, s.handleStandbyReport)
 	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
 	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)
 	registerHandler(s, catalog.MarkBackupEndpoint, s.handleMarkBackup)

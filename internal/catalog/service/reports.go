@@ -44,9 +44,14 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	if group == nil || len(report.Members) != len(group.Servers) {
 		return nil, errcode.New(errcode.Invalid, "the configuration has no group %s with %d servers", report.Group, len(report.Members))
 	}
-	if leader.acceptReport(peer.Server, report) {
-		if servers := listReportedStatuses(leader.markNearlyFullServers(report, summary.Map), group); !slices.Equal(servers, group.Servers) {
-			update := &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: servers}}
+	maps.DeleteFunc(report.Spares, func(slot uint8, _ topology.ServerID) bool {
+		return int(slot) >= len(group.Servers) || !summary.Map.HasFormat5()
+	})
+	// A machine that has lost its slot learns that from the map, whose version the reply names.
+	if summary.Map.GetHolder(peer.Server) == peer.GetMachine() && leader.acceptReport(peer.Server, report) {
+		reported := listReportedStatuses(leader.markNearlyFullServers(report, summary.Map))
+		if !slices.Equal(clusterrules.MergeReportedStatuses(summary.Map, group.ID, reported, report.Spares), group.Servers) {
+			update := &commands.ServerUpdate{Groups: map[topology.GroupID][]topology.ServerStatus{group.ID: reported}, Spares: report.Spares}
 			if _, err := s.proposeCommand(ctx, &commands.Command{UpdateServers: update}); err != nil {
 				return nil, errNotServing
 			}
@@ -57,7 +62,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	leader.mutex.Unlock()
 	update, err := s.makeGroupUpdate(report.Group, expectedChanges)
 	if err == nil {
-		update.DiskServiceTime, update.Rebuild = serviceTime, rebuild
+		update.DiskServiceTime, update.Rebuild, update.ReturningSlots = serviceTime, rebuild, leader.listReturningSlots(summary, report.Group)
 	}
 	return update, err
 }
@@ -79,14 +84,14 @@ func (c *controller) computeMedianServiceTime() time.Duration {
 
 // listReportedStatuses takes disks only from servers that are up: a coordinator's knowledge of the
 // others may be older than the catalog's.
-func listReportedStatuses(report *catalog.GroupReport, group *topology.GroupStatus) []topology.ServerStatus {
+func listReportedStatuses(report *catalog.GroupReport) []topology.ServerStatus {
 	servers := make([]topology.ServerStatus, len(report.Members))
 	for slot, member := range report.Members {
 		if member.Up {
 			servers[slot] = topology.ServerStatus{Up: true, Disk: member.DiskID, Full: member.Full}
 		}
 	}
-	return clusterrules.MergeServerStatuses(group.Servers, servers)
+	return servers
 }
 
 // makeGroupUpdate reads the local state without a barrier, because the update only prompts further calls.
@@ -193,6 +198,12 @@ func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *cata
 		return nil, err
 	}
 	status.Leader, status.Groups = s.getSelf(), leader.listGroupStatuses(status.Map)
+	if summary := s.machine.GetSummary(); summary != nil {
+		status.Standbys = leader.listStandbys(summary)
+	}
+	leader.mutex.Lock()
+	status.TermDuration = leader.now
+	leader.mutex.Unlock()
 	status.Membership, status.UnconfirmedVoters = s.host.GetStatus().Membership, unconfirmed
 	return status, nil
 }

@@ -146,7 +146,7 @@ func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained fun
 }
 
 // listCandidates returns, in random order, the servers that could become voters, from the active groups if isActive and
-// otherwise from the rest. It leaves out each group's lowest live slot, which coordinates the group.
+// otherwise from the rest. It leaves out each group's lowest live slot, which coordinates the group, and the spares.
 func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topology.GroupID) bool) (notFull, full []topology.ServerID) {
 	var candidates []topology.ServerID
 	for _, group := range p.summary.Map.Groups {
@@ -155,8 +155,8 @@ func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topol
 		}
 		coordinatorSlot := slices.IndexFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up })
 		for slot, server := range group.Servers {
-			if server.Up && slot != coordinatorSlot {
-				candidates = append(candidates, topology.ServerID{Group: group.ID, Slot: uint8(slot)})
+			if id := (topology.ServerID{Group: group.ID, Slot: uint8(slot)}); server.Up && slot != coordinatorSlot && p.summary.Map.GetHolder(id) == id {
+				candidates = append(candidates, id)
 			}
 		}
 	}

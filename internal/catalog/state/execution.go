@@ -50,6 +50,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		return t.ChangePlacement(command.ChangePlacement)
 	case command.ChangeArbiters != nil:
 		return t.ChangeArbiters(command.ChangeArbiters)
+	case command.ChangeHolder != nil:
+		return t.ChangeHolder(command.ChangeHolder)
 	case command.UpdateLocations != nil:
 		return t.UpdateLocations(command.UpdateLocations)
 	case command.RecordLostCommits != nil:

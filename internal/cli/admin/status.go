@@ -62,6 +62,9 @@ func printStatus(output io.Writer, report *health.Report) error {
 		}
 	}
 	fmt.Fprintf(table, "Servers:\t%d of %d up\n", report.ServersUp, report.ServersTotal)
+	if spares := report.DescribeSpares(); spares != "" {
+		fmt.Fprintf(table, "Spares:\t%s\n", spares)
+	}
 	fmt.Fprintf(table, "Space:\t%s stored, %s free of %s\n", health.FormatBytes(report.StoredBytes), health.FormatBytes(report.FreeBytes), health.FormatBytes(report.TotalBytes))
 	if report.CatalogError == "" {
 		fmt.Fprintf(table, "Files:\t%s (%s)\n", humanize.Comma(report.ObjectCount), health.FormatBytes(report.LogicalBytes))

@@ -36,6 +36,7 @@ A changed configuration takes effect with 'coset admin apply-config'.`,
 	cluster.AddCommand(
 		newClusterInitCommand(flags),
 		newAddGroupsCommand(flags),
+		newAddSparesCommand(flags),
 		newRemoveGroupCommand(flags),
 		newReplaceServerCommand(flags),
 		newSetTimingCommand(flags),

@@ -16,7 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const serverInventoryUsage = "CSV `FILE` with the columns address, zone, group and slot"
+const serverInventoryUsage = "CSV `FILE` with the columns address, zone, group and slot (x0, x1, ... for spares)"
 
 func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 	var inventoryPath, settingsPath string
@@ -37,6 +37,9 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 			issuer, err := provision.InitCluster(flags.directory, plan, flags.options)
 			if err != nil {
 				return err
+			}
+			if len(issuer.GetConfig().ListSpares()) == 0 {
+				fmt.Fprintln(command.OutOrStdout(), "The inventory has no spares (slots x0, x1), so a dead server will wait for 'coset cluster replace-server'.")
 			}
 			return flags.commitChanges(command, issuer)
 		},
@@ -72,6 +75,22 @@ func newAddGroupsCommand(flags *issuerFlags) *cobra.Command {
 	return flags.registerServerFlags(command)
 }
 
+func newAddSparesCommand(flags *issuerFlags) *cobra.Command {
+	var inventoryPath string
+	command := flags.newChangeCommand("add-spares --inventory FILE", "Add spares, which take over from dead servers of their groups, and make their files",
+		cobra.NoArgs,
+		func(issuer *provision.Issuer, _ []string) error {
+			entries, err := provision.ReadServerInventory(inventoryPath)
+			if err != nil {
+				return err
+			}
+			return issuer.AddSpares(entries)
+		})
+	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
+	base.RequireFlags(command, "inventory")
+	return flags.registerServerFlags(command)
+}
+
 func newRemoveGroupCommand(flags *issuerFlags) *cobra.Command {
 	var receipt string
 	command := flags.newChangeCommand("remove-group GROUP --receipt CODE", "Remove a drained group and revoke its servers", cobra.ExactArgs(1),
@@ -100,7 +119,7 @@ func newReplaceServerCommand(flags *issuerFlags) *cobra.Command {
 			}
 			return issuer.ReplaceServer(entry)
 		})
-	command.Flags().StringVar(&entry.Address, "address", "", "`HOST:PORT` of the replacement (default unchanged)")
+	command.Flags().StringVar(&entry.Address, "address", "", "`HOST:PORT` of the replacement, which may be a spare of the group (default unchanged)")
 	command.Flags().StringVar(&entry.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the replacement's metrics endpoint")
 	return flags.registerServerFlags(command)
 }
@@ -169,6 +188,9 @@ func newShowClusterCommand(flags *issuerFlags) *cobra.Command {
 			for _, group := range signed.Groups {
 				for slot, server := range signed.ListGroupServers(group.ID) {
 					fmt.Fprintf(output, "server %s z%d %s\n", server, group.Zone, group.Addresses[slot])
+				}
+				for _, spare := range group.Spares {
+					fmt.Fprintf(output, "spare %s z%d %s\n", spare.ID, group.Zone, spare.Address)
 				}
 			}
 			return nil

@@ -154,6 +154,9 @@ func (s *Store) RunFlusher() {
 // HandleExchange serves lineage.ExchangeEndpoint. An answer means that this server has learned the asker's lineage, and has stored its recovery count.
 func (s *Store) HandleExchange(ctx context.Context, peer *identity.Peer, request *lineage.ExchangeRequest) (*lineage.ExchangeResponse, error) {
 	tracker, requiredIndex := s.options.Tracker, uint64(0)
+	if request.KnownArbiterIndex != nil && s.options.Client.GetCredentials().GetSelf().Spare != nil {
+		return nil, errcode.New(errcode.Unavailable, "a spare serves as %s, and only the primary counts in a census", s.options.Self)
+	}
 	if request.SignedConfig != nil || request.Recovery != nil {
 		if err := s.acceptAdministratorRequest(peer, request); err != nil {
 			return nil, err

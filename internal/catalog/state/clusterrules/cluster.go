@@ -27,6 +27,7 @@ func (t *Rules) ApplyConfig(signed []byte) error {
 	if err := t.Cluster.Map.CheckConfigChange(t.Config, config, isFromLostHistory); err != nil {
 		return err
 	}
+	t.dropRemovedSpares(config)
 	t.retireRemovedGroups(config)
 	t.replaceRemovedGroups(config)
 	t.auditRevocations(config)
@@ -76,7 +77,7 @@ func (t *Rules) UpdateServers(update *commands.ServerUpdate) {
 		if len(reported) != len(group.Servers) {
 			continue
 		}
-		servers := MergeServerStatuses(group.Servers, reported)
+		servers := MergeReportedStatuses(&t.Cluster.Map, group.ID, reported, update.Spares)
 		for slot, previous := range group.Servers {
 			if previous.Disk != 0 && previous.Disk != servers[slot].Disk {
 				t.retireDisk(topology.ServerID{Group: group.ID, Slot: uint8(slot)}, previous.Disk, catalog.DiskReplaced)
@@ -89,16 +90,6 @@ func (t *Rules) UpdateServers(update *commands.ServerUpdate) {
 			t.EditCluster().Map.Groups[index].Servers = servers
 		}
 	}
-}
-
-// MergeServerStatuses returns reported, with the current disk wherever the reported one is unknown.
-// The slices must have equal lengths.
-func MergeServerStatuses(current, reported []topology.ServerStatus) []topology.ServerStatus {
-	merged := slices.Clone(reported)
-	for slot := range merged {
-		merged[slot].Disk = cmp.Or(merged[slot].Disk, current[slot].Disk)
-	}
-	return merged
 }
 
 func (t *Rules) SetGroupState(request *catalog.GroupStateRequest) error {

@@ -15,13 +15,13 @@ func getRevocation(config *topology.Config, server topology.ServerID) uint64 {
 }
 
 func (t *Rules) mayBeRevoked(server topology.ServerID) bool {
-	return !t.Cluster.Map.GetServer(server).Up && getRevocation(t.Config, server) != 0
+	return !t.Cluster.Map.GetServer(server).Up && getRevocation(t.Config, t.Cluster.Map.GetHolder(server)) != 0
 }
 
 // markRevokedServers marks the servers down whose certificates next revokes.
 func (t *Rules) markRevokedServers(next *topology.Config) {
 	for _, server := range t.Config.ListServers() {
-		if getRevocation(next, server) != getRevocation(t.Config, server) {
+		if holder := t.Cluster.Map.GetHolder(server); getRevocation(next, holder) != getRevocation(t.Config, holder) {
 			group := t.EditCluster().Map.FindGroup(server.Group)
 			group.Servers = slices.Clone(group.Servers)
 			group.Servers[server.Slot].Up = false

@@ -38,6 +38,8 @@ type Command struct {
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
 	// ChangeArbiters needs format 5.
 	ChangeArbiters *ArbiterChange `cbor:"13,keyasint,omitempty"`
+	// ChangeHolder needs format 5.
+	ChangeHolder *HolderChange `cbor:"100,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -86,6 +88,14 @@ type ServerUpdate struct {
 	Groups map[topology.GroupID][]topology.ServerStatus
 	// Voters is nil if they are unchanged.
 	Voters []topology.ServerID
+	// Spares is that of the report, if Groups has one group.
+	Spares map[uint8]topology.ServerID `cbor:",omitempty"`
+}
+
+// HolderChange makes Machine, with Disk, serve as Server in place of PreviousMachine.
+type HolderChange struct {
+	Server, PreviousMachine, Machine topology.ServerID
+	Disk                             topology.DiskID
 }
 
 // ArbiterChange replaces the arbiter record, unless its index is no longer PreviousIndex. Next gets the command's log index.

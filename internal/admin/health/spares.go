@@ -1,0 +1,125 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// SpareState says what a spare does.
+type SpareState string
+
+// The states of a spare. One that stands by can serve only its Server. The state is unknown for some seconds after an election.
+const (
+	SpareFree    SpareState = "free"
+	SpareServing SpareState = "serving"
+	SpareStandby SpareState = "standby"
+	SpareDown    SpareState = "down"
+	SpareUnknown SpareState = "unknown"
+)
+
+// SpareReport is the state of one spare, from the catalog's leader.
+type SpareReport struct {
+	ID    topology.ServerID `json:"id"`
+	State SpareState        `json:"state"`
+	// Server is the only one that the spare can serve, or nil.
+	Server *topology.ServerID `json:"server,omitempty"`
+	// Problem says why the spare's takeover of Server waits.
+	Problem string `json:"problem,omitempty"`
+}
+
+func (r *Report) addSpares(config *topology.Config, status *catalog.Status) {
+	standbys := map[topology.ServerID]catalog.StandbyStatus{}
+	for _, standby := range status.Standbys {
+		standbys[standby.Machine] = standby
+		if server := r.FindServer(standby.Machine); server != nil {
+			server.IsPrimaryReturning = true
+		}
+	}
+	for _, id := range config.ListSpares() {
+		standby, hasReported := standbys[id]
+		spare := SpareReport{ID: id, State: SpareDown, Problem: standby.Problem}
+		if known := status.Map.FindSpare(id); known != nil {
+			standby.Slot = &known.Slot
+		}
+		if standby.Slot != nil {
+			spare.Server = &topology.ServerID{Group: id.Group, Slot: *standby.Slot}
+		}
+		switch isHolder := spare.Server != nil && status.Map.GetHolder(*spare.Server) == id; {
+		case isHolder && r.FindServer(*spare.Server) != nil && r.FindServer(*spare.Server).Up:
+			spare.State = SpareServing
+		case hasReported && spare.Server != nil:
+			spare.State = SpareStandby
+		case hasReported:
+			spare.State = SpareFree
+		case !isHolder && status.TermDuration < catalog.GetStandbyTimeout(&config.Timing):
+			spare.State = SpareUnknown
+		}
+		r.Spares = append(r.Spares, spare)
+	}
+}
+
+// DescribeSpares returns a clause such as "17 of 20 free; g03x00 serves as g03s07", or "" for a cluster without spares.
+func (r *Report) DescribeSpares() string {
+	if len(r.Spares) == 0 {
+		return ""
+	}
+	counts := map[SpareState]int{}
+	for _, spare := range r.Spares {
+		counts[spare.State]++
+	}
+	description := fmt.Sprintf("%d of %d free", counts[SpareFree], len(r.Spares))
+	for _, state := range []SpareState{SpareServing, SpareStandby, SpareDown, SpareUnknown} {
+		if counts[state] > 0 {
+			description += fmt.Sprintf(", %d %s", counts[state], state)
+		}
+	}
+	if serving := r.listServingSpares(); len(serving) > 0 && len(serving) <= maxNamedServerCount {
+		description += " (" + strings.Join(serving, ", ") + ")"
+	}
+	return description
+}
+
+func (r *Report) listServingSpares() (descriptions []string) {
+	for _, spare := range r.Spares {
+		if spare.State == SpareServing {
+			descriptions = append(descriptions, fmt.Sprintf("%s as %s", spare.ID, spare.Server))
+		}
+	}
+	return descriptions
+}
+
+func (r *Report) listSpareFindings() (findings []Finding) {
+	var waiting, down, exhausted []string
+	for _, spare := range r.Spares {
+		if spare.Problem != "" {
+			waiting = append(waiting, fmt.Sprintf("%s (%s)", spare.ID, spare.Problem))
+		}
+		if spare.State == SpareDown {
+			down = append(down, spare.ID.String())
+		}
+		if group := spare.ID.Group.String(); !slices.Contains(exhausted, group) && !slices.ContainsFunc(r.Spares, func(other SpareReport) bool {
+			return other.ID.Group == spare.ID.Group && (other.State == SpareFree || other.State == SpareUnknown)
+		}) {
+			exhausted = append(exhausted, group)
+		}
+	}
+	findings = appendFinding(findings, "a takeover waits", waiting, "start the servers that are down; the spare then continues by itself")
+	findings = appendFinding(findings, "spares serve in place of dead machines", r.listServingSpares(),
+		"start each dead machine with its disk, or make its spare the server with coset cluster replace-server --address")
+	findings = appendFinding(findings, "spares are down", down, "start them, or run coset cluster revoke and add others")
+	return appendFinding(findings, "no free spare, so the next dead server waits for an operator", exhausted, "run coset cluster add-spares")
+}
+
+// findReturningPrimary returns a server whose primary is about to get its slot back, or nil. None does in a group with a full server.
+func (r *Report) findReturningPrimary() *ServerReport {
+	for server := range r.AllServers() {
+		if server.IsPrimaryReturning && !slices.ContainsFunc(r.findGroup(server.ID.Group).Servers, func(other ServerReport) bool { return other.Full }) {
+			return server
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// The leader decides which machine serves a slot, but only among those that have shown that share index in their handshake.
+
+// standby is the leader's record of a machine that holds no slot.
+type standby struct {
+	catalog.StandbyStatus
+	receivedAt time.Duration
+	// sequences holds the last index entry of each placement when this primary first found its slot down, or is nil.
+	sequences map[topology.PlacementID]uint64
+}
+
+func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, report *catalog.StandbyReport) (*catalog.StandbyUpdate, error) {
+	leader, summary := s.controller.Load(), s.machine.GetSummary()
+	if leader == nil || summary == nil {
+		return nil, errNotServing
+	}
+	machine := peer.GetMachine()
+	if _, exists := summary.Config.GetMachineAddress(machine); peer.Kind != identity.Server || !exists {
+		return nil, errcode.New(errcode.Permission, "%s is neither a server nor a spare of the applied configuration", peer.GetSubject())
+	}
+	groupUpdate, err := s.makeGroupUpdate(machine.Group, nil)
+	if err != nil {
+		return nil, err
+	}
+	update := &catalog.StandbyUpdate{DeadLogCursor: groupUpdate.DeadLogCursor}
+	if !peer.IsServer() {
+		update.AssignedSlot = leader.assignSlot(summary, machine, report)
+	} else if change := leader.planHolderChange(summary, peer, report, groupUpdate); change != nil {
+		s.options.Logger.Info("changing the machine of a server", "member", change.Server, "from", change.PreviousMachine, "to", machine)
+		if _, err := s.proposeCommand(ctx, &commands.Command{ChangeHolder: change}); err != nil {
+			return nil, errNotServing
+		}
+	}
+	return update, nil
+}
+
+// recordStandbyLocked returns the record of machine, which has just reported.
+func (c *controller) recordStandbyLocked(summary *state.Summary, machine topology.ServerID) *standby {
+	c.expireStandbysLocked(summary)
+	if c.standbys[machine] == nil {
+		c.standbys[machine] = &standby{StandbyStatus: catalog.StandbyStatus{Machine: machine}}
+	}
+	c.standbys[machine].receivedAt = c.now
+	return c.standbys[machine]
+}
+
+func (c *controller) expireStandbysLocked(summary *state.Summary) {
+	timeout := catalog.GetStandbyTimeout(&summary.Config.Timing)
+	maps.DeleteFunc(c.standbys, func(_ topology.ServerID, record *standby) bool {
+		return c.now-record.receivedAt > timeout
+	})
+}
+
+// assignSlot returns the slot that a spare without a takeover should take, or nil.
+func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID, report *catalog.StandbyReport) *uint8 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	record := c.recordStandbyLocked(summary, spare)
+	record.Slot, record.Problem = report.ClaimedSlot, truncateText(report.Problem)
+	if status := summary.Map.FindSpare(spare); status != nil {
+		record.Slot = &status.Slot // The spare has lost its takeover with its disk.
+	}
+	// In a new term, the other standbys need the time to report.
+	if record.Slot == nil && c.now < 2*catalog.GetStandbyInterval(&summary.Config.Timing) {
+		return nil
+	}
+	for _, slot := range report.OverdueSlots {
+		isTaken := false
+		for machine, other := range c.standbys {
+			isTaken = isTaken || machine != spare && machine.Group == spare.Group && other.Slot != nil && *other.Slot == slot
+		}
+		isDown := !summary.Map.GetServer(topology.ServerID{Group: spare.Group, Slot: slot}).Up
+		if isDown && (record.Slot == nil && !isTaken || record.Slot != nil && *record.Slot == slot) {
+			record.Slot = &slot
+			return &slot
+		}
+	}
+	return nil
+}
+
+// planHolderChange returns the change that gives peer its slot, or nil. Any machine gets a slot that is overdue. A primary also gets
+// it once the coordinator has excluded the spare, and no segment needs the spare's share.
+func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Peer, report *catalog.StandbyReport,
+	update *catalog.GroupUpdate,
+) *commands.HolderChange {
+	server, machine, holder := peer.Server, peer.GetMachine(), summary.Map.GetHolder(peer.Server)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The record of a new holder keeps the free spares from its slot until that is up.
+	record := c.recordStandbyLocked(summary, machine)
+	record.Slot, record.Problem = &server.Slot, ""
+	if holder == machine || summary.Map.GetServer(server).Up {
+		record.sequences = nil
+		return nil
+	}
+	if record.sequences == nil {
+		record.sequences = map[topology.PlacementID]uint64{}
+		for id, totals := range update.Placements {
+			record.sequences[id] = totals.LastSequence
+		}
+	}
+	// The signers of a new takeover have found the slot overdue.
+	isOverdue := slices.Contains(report.OverdueSlots, server.Slot) || machine.IsSpare() && summary.Map.FindSpare(machine) == nil
+	if !isOverdue && (machine.IsSpare() || !c.isCompleteWithoutLocked(summary.Map, server, record.sequences)) {
+		return nil
+	}
+	return &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
+}
+
+// isCompleteWithoutLocked reports whether the other servers of server's group are up, and hold all their shares up to sequences.
+func (c *controller) isCompleteWithoutLocked(clusterMap *topology.Map, server topology.ServerID, sequences map[topology.PlacementID]uint64) bool {
+	report := c.reports[server.Group]
+	if report == nil || c.now-report.receivedAt > maxReportAge || len(report.Repair.Generations) != len(report.Members) {
+		return false
+	}
+	for slot, member := range report.Members {
+		if slot != int(server.Slot) && (!member.Up || report.Repair.Generations[slot] == 0) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(clusterMap.Placements, func(placement topology.Placement) bool {
+		survey, isSurveyed := report.Repair.Surveys[placement.ID]
+		return placement.HasGroup(server.Group) && (!isSurveyed || survey.MaxMissingCount > 0 || survey.Sequence < sequences[placement.ID])
+	})
+}
+
+// listStandbys returns, in ascending order, the machines that stand by.
+func (c *controller) listStandbys(summary *state.Summary) (statuses []catalog.StandbyStatus) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.expireStandbysLocked(summary)
+	for machine, record := range c.standbys {
+		if record.Slot == nil || summary.Map.GetHolder(topology.ServerID{Group: machine.Group, Slot: *record.Slot}) != machine {
+			statuses = append(statuses, record.StandbyStatus)
+		}
+	}
+	slices.SortFunc(statuses, func(a, b catalog.StandbyStatus) int { return a.Machine.Compare(b.Machine) })
+	return statuses
+}
+
+// listReturningSlots returns the GroupUpdate.ReturningSlots of group.
+func (c *controller) listReturningSlots(summary *state.Summary, group topology.GroupID) (slots []uint8) {
+	if len(summary.Map.FindGroup(group).Spares) == 0 {
+		return nil
+	}
+	for _, status := range c.listStandbys(summary) {
+		if status.Machine.Group == group && !status.Machine.IsSpare() {
+			slots = append(slots, status.Machine.Slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// StandbyReport is what a machine that holds no slot sends to the leader periodically: a spare, or a primary that a spare has replaced.
+type StandbyReport struct {
+	// Disk is 0 for a spare without a takeover.
+	Disk topology.DiskID `cbor:",omitempty"`
+	// ClaimedSlot is set once such a spare has signed its claim.
+	ClaimedSlot *uint8 `cbor:",omitempty"`
+	// OverdueSlots holds the slots of the group that the machine has seen down for too long.
+	OverdueSlots []uint8 `cbor:",omitempty"`
+	// Problem says why a spare's last attempt at a takeover failed.
+	Problem string `cbor:",omitempty"`
+}
+
+// StandbyUpdate is the leader's reply to a StandbyReport.
+type StandbyUpdate struct {
+	// AssignedSlot is the overdue slot that a spare without a takeover should take. No other machine stands by for it.
+	AssignedSlot *uint8 `cbor:",omitempty"`
+	// DeadLogCursor is that of GroupUpdate.
+	DeadLogCursor uint64
+}
+
+// StandbyStatus describes a machine that has recently sent a StandbyReport.
+type StandbyStatus struct {
+	Machine topology.ServerID
+	// Slot is the only one that the machine can serve, or nil for a free spare.
+	Slot    *uint8 `cbor:",omitempty"`
+	Problem string `cbor:",omitempty"`
+}
+
+// ReportStandbyEndpoint is served by the leader.
+var ReportStandbyEndpoint = newEndpoint[StandbyReport, StandbyUpdate](0x2a0, transport.Interactive)
+
+// GetStandbyInterval returns the time between two StandbyReports of a machine.
+func GetStandbyInterval(timing *topology.Timing) time.Duration {
+	return min(max(timing.GracePeriod/40, 250*time.Millisecond), 5*time.Second)
+}
+
+// GetStandbyTimeout returns the time without a StandbyReport after which a machine counts as down.
+func GetStandbyTimeout(timing *topology.Timing) time.Duration {
+	return GroupReportTimeout + 3*GetStandbyInterval(timing)
+}

@@ -1,0 +1,49 @@
+package server
+
+import (
+	"context"
+
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/takeover"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// WaitForSlot returns the configuration with which Start can run a machine. For a spare, it calls onWait and then blocks until
+// the spare has taken over a slot, or ctx ends.
+func WaitForSlot(ctx context.Context, serverConfig config.Server, options Options, onWait func() error) (config.Server, error) {
+	credentials, err := serverConfig.LoadCredentials()
+	if serverConfig.Credentials = credentials; err != nil || credentials.GetSelf().IsServer() {
+		return serverConfig, err
+	}
+	s := &Server{config: serverConfig, options: options, ctx: ctx}
+	if err := s.openEnvironment(); err != nil {
+		return serverConfig, err
+	}
+	// A wrong address must show now, and not when a server has died.
+	if options.Listener == nil && serverConfig.ListenAddress != "" {
+		listener, err := openListener(serverConfig.ListenAddress)
+		if err != nil {
+			return serverConfig, errcode.New(errcode.Config, "listen_address: %w", err)
+		}
+		_ = listener.Close()
+	}
+	s.TransportClient = transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: s.options.Dial, Tap: options.Tap})
+	defer s.TransportClient.Close()
+	s.Catalog = catalogclient.NewClient(s.TransportClient, credentials)
+	if err := s.renewOutdatedCertificate(); err != nil {
+		return serverConfig, err
+	}
+	if err := onWait(); err != nil {
+		return serverConfig, err
+	}
+	return serverConfig, takeover.WaitForTakeover(ctx, s.getTakeoverOptions())
+}
+
+func (s *Server) getTakeoverOptions() takeover.Options {
+	return takeover.Options{
+		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog,
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: s.options.Logger,
+	}
+}

@@ -1,0 +1,136 @@
+package takeover
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+// ServiceOptions configure NewService.
+type ServiceOptions struct {
+	Options
+	Server *transport.Server
+	DiskID topology.DiskID
+	// IsDiskWorking must not wait for the disk.
+	IsDiskWorking func() bool
+	// SetDeadLogEnd receives the cursor at the end of the group's dead log while no coordinator polls this machine.
+	SetDeadLogEnd func(cursor uint64)
+}
+
+// Service is a server's part in takeovers: it records claims, signs for the spares of its group, and stands by while another
+// machine holds its slot.
+type Service struct {
+	options       ServiceOptions
+	self, machine topology.ServerID
+	registry      *registry
+	outages       outageTracker
+
+	// signLock serializes signatures, and guards the last probe that failed.
+	signLock    wait.Mutex
+	failedProbe probe
+}
+
+// NewService registers its methods with options.Server.
+func NewService(options ServiceOptions) *Service {
+	self := options.Credentials.GetSelf()
+	s := &Service{options: options, self: self.Server, machine: self.GetMachine()}
+	s.registry = openRegistry(&s.options.Options)
+	exchangeEndpoint.Handle(options.Server, s.registry.handleExchange)
+	signEndpoint.Handle(options.Server, s.handleSign)
+	probeEndpoint.Handle(options.Server, s.handleProbe)
+	return s
+}
+
+// isHolder reports whether the cached map names this machine for its slot. Without a map, only a primary assumes that.
+func (s *Service) isHolder() bool {
+	return s.options.Catalog.GetCachedMap().GetHolder(s.self) == s.machine
+}
+
+// Run returns nil when ctx ends, and an error if this machine is a spare whose takeover is no longer valid.
+func (s *Service) Run(ctx context.Context) error {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tasks.Go(func() { s.registry.spreadClaims(ctx) })
+	tasks.Go(func() { trackOutages(ctx, &s.options.Options, &s.outages) })
+	tasks.Go(func() { s.reportStandby(ctx) })
+	if s.machine.IsSpare() {
+		return s.renewTakeover(ctx)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func getInterval(options *Options) time.Duration {
+	return catalog.GetStandbyInterval(&options.Credentials.GetConfig().Timing)
+}
+
+// trackOutages counts intervals and not the clock, so that a pause of this process makes no slot overdue.
+func trackOutages(ctx context.Context, options *Options, outages *outageTracker) {
+	for wait.Sleep(ctx, getInterval(options)) == nil {
+		outages.observeMap(options.Credentials.GetConfig(), options.Catalog.GetCachedMap(), options.Credentials.GetSelf().Server.Group, getInterval(options))
+	}
+}
+
+// sendReport returns nil if the leader does not answer. The reply also brings the cached map up to date.
+func sendReport(ctx context.Context, options *Options, outages *outageTracker, report catalog.StandbyReport) *catalog.StandbyUpdate {
+	ctx, cancel := context.WithTimeout(ctx, catalog.GroupReportTimeout)
+	defer cancel()
+	report.OverdueSlots = outages.listOverdueSlots(options.Credentials.GetConfig().Timing.GracePeriod, false)
+	update, err := options.Catalog.ReportStandby(ctx, report)
+	if err != nil {
+		options.Logger.Debug("report to the catalog", "error", err)
+	}
+	return update
+}
+
+// reportStandby offers this machine for its slot while another holds it.
+func (s *Service) reportStandby(ctx context.Context) {
+	wasHolder := !s.machine.IsSpare()
+	for isDone := false; !isDone; isDone = wait.Sleep(ctx, getInterval(&s.options.Options)) != nil {
+		isHolder := s.isHolder()
+		if isHolder != wasHolder {
+			s.options.Logger.Info("the machine of this server has changed", "machine", s.options.Catalog.GetCachedMap().GetHolder(s.self))
+		}
+		if wasHolder = isHolder; isHolder || !s.options.IsDiskWorking() {
+			continue
+		}
+		if update := sendReport(ctx, &s.options.Options, &s.outages, catalog.StandbyReport{Disk: s.options.DiskID}); update != nil {
+			s.options.SetDeadLogEnd(update.DeadLogCursor)
+		}
+	}
+}
+
+// renewTakeover replaces the signatures of an earlier CA during a rotation, before that CA is retired.
+func (s *Service) renewTakeover(ctx context.Context) error {
+	options := &s.options.Options
+	var takeover identity.Takeover
+	options.loadFile(FileName, &takeover)
+	for renewed := (*topology.Config)(nil); wait.Sleep(ctx, getInterval(options)) == nil; {
+		config := options.Credentials.GetConfig()
+		if config == renewed {
+			continue
+		}
+		if err := takeover.Verify(config); err != nil {
+			return err
+		}
+		rotated := *config
+		rotated.Authorities = config.Authorities[:1]
+		if takeover.Verify(&rotated) == nil {
+			renewed = config
+		} else if next, err := completeTakeover(ctx, options, &rotated, &takeover.Claim); err == nil {
+			takeover = *next
+		} else {
+			options.Logger.Info("the takeover still depends on the previous CA", "error", err)
+			_ = wait.Sleep(ctx, min(config.Timing.GracePeriod, time.Minute))
+		}
+	}
+	return nil
+}
