@@ -110,7 +110,8 @@ func collectSignatures(ctx context.Context, options *Options, config *topology.C
 	var refusal error
 	refusalCount := 0
 	signEndpoint.CallServers(ctx, options.Client, servers, request, func(server topology.ServerID, signature *identity.Signature, err error) bool {
-		if signer := server; err == nil && request.Claim != nil {
+		if err == nil && request.Claim != nil {
+			var signer topology.ServerID
 			if signer, err = request.Claim.VerifySigner(config, *signature); err == nil && signer != server {
 				err = errcode.New(errcode.Permission, "%s sent the signature of %s", server, signer)
 			}

@@ -104,6 +104,12 @@ func (o operator) writeFile(name, contents string) {
 	require.NoError(o, os.WriteFile(o.getPath(name), []byte(contents), 0o600))
 }
 
+func (o operator) readFile(name string) string {
+	contents, err := os.ReadFile(o.getPath(name))
+	require.NoError(o, err)
+	return string(contents)
+}
+
 func (o operator) renameFile(source, destination string) {
 	require.NoError(o, os.Rename(o.getPath(source), o.getPath(destination)))
 }

@@ -119,6 +119,9 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	if !isOverdue && (machine.IsSpare() || !c.isCompleteWithoutLocked(summary.Map, server, record.sequences)) {
 		return nil
 	}
+	if !isOverdue {
+		c.recordStandbyLocked(summary, holder).Slot = &server.Slot // The spare reports only once it has the new map.
+	}
 	return &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
 }
 

@@ -46,7 +46,7 @@ func StartCluster(test testing.TB, options devcluster.Options) *devcluster.Clust
 		options.Executable = BuildExecutable(test)
 	}
 	if options.BasePort == 0 {
-		options.BasePort = ReservePorts(test, 15*cmp.Or(options.GroupCount, devcluster.DefaultGroupCount))
+		options.BasePort = ReservePorts(test, (15+options.SpareCount)*cmp.Or(options.GroupCount, devcluster.DefaultGroupCount))
 	}
 	cluster, err := devcluster.Provision(options)
 	require.NoError(test, err)
