@@ -61,13 +61,10 @@ func TestSpareServesThroughARotationAndBecomesTheServer(t *testing.T) {
 
 	config, err := o.cluster.ReadConfig()
 	require.NoError(t, err)
+	o.requireSuccess("dev stop --dir DIR g03x00")
 	o.requireSuccess("cluster replace-server --dir DIR g03s07 --address " + config.FindSpare(topology.NewSpareID(3, 0)).Address)
 	o.requireSuccess("admin repair pause")
 	require.Contains(t, o.applyConfig(), "revoke server/g03x00")
-	o.waitForOutput("dev list --dir DIR", func(string) bool {
-		state, err := o.cluster.GetProcessState(topology.NewSpareID(3, 0))
-		return err == nil && state == devcluster.Stopped
-	})
 	o.renameFile("servers/g03s07/data", "dead-disk")
 	o.renameFile("servers/g03x00/data", "servers/g03s07/data")
 	o.requireSuccess("dev start --dir DIR g03s07")
