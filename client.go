@@ -97,7 +97,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	})
 	downloader := download.NewDownloader(engine, connections, settings.Zone)
 	return &Client{
-		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader, connections, source),
+		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(engine, connections, source),
 		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
 		dialer:         download.NewEarlyDialer(connections, settings.Zone),
 		createdUploads: createdUploads, sentCompletions: sentCompletions,

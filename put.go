@@ -17,9 +17,8 @@ import (
 // survives the loss of any group plus two servers. After any error but ErrOutcomeUnknown, including an
 // error of data, the key is unchanged.
 //
-// The length need not be known, and memory does not grow with it. If data is an io.Seeker, a retry
-// seeks back to where it started. Otherwise a retry replays what was read, from memory or from the
-// servers that accepted it; the latter needs the bucket's read grant.
+// The length need not be known, and memory does not grow with it. Data is kept in memory until the cluster has it, so a
+// stream survives what a file does.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
 	var summary *catalog.VersionSummary
 	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {

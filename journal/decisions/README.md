@@ -21,6 +21,7 @@
 - [A model of hard disks below the system calls](disk-model.md)
 - [Failed, slow and full disks](disk-monitor.md)
 - [The entropy source](entropy.md)
+- [The writer of extents](extent-writer.md)
 - [Repair on a link with a queue for each host](fair-links.md)
 - [Changing a running fleet](fleet-changes.md)
 - [The S3 gateway](gateway.md)

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -17,7 +16,6 @@ import (
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
@@ -272,7 +270,7 @@ func TestPutOfFileLeavesPlacementWithoutRoom(t *testing.T) {
 	})
 }
 
-func TestKnownBugLongStreamFailsWhenItsPlacementFills(t *testing.T) {
+func TestLongStreamLeavesAPlacementThatFills(t *testing.T) {
 	runSpaceFixture(t, 10, func(f *spaceFixture) {
 		reader, writer := io.Pipe()
 		defer reader.Close()
@@ -289,10 +287,9 @@ func TestKnownBugLongStreamFailsWhenItsPlacementFills(t *testing.T) {
 			writer.CloseWithError(err)
 		}()
 		_, err := f.client.Put(f.t.Context(), clustertest.Bucket, "stream", reader, coset.PutOptions{})
-		if err != nil {
-			require.ErrorContains(f.t, err, "is full")
-		}
+		require.NoError(f.t, err)
+		require.Positive(f.t, f.client.GetStatistics().RetryCount)
+		clienttest.RequireData(f.t, f.client, "stream", make([]byte, 40_000_000))
 		clienttest.PutData(f.t, f.client, "file", make([]byte, 40_000_000))
-		knownbug.ExpectFailure(f.t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }

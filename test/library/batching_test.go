@@ -26,7 +26,7 @@ func TestManyLargeTransfersKeepTheirMessagesLarge(t *testing.T) {
 	const transferCount, rowCount, memoryLimit = 16, 44, 8 << 20
 	var writeCount, readCount atomic.Int64
 	countRequest := func(event transport.TapEvent) {
-		if event.Method == shareapi.Write.Method && !event.IsResponse {
+		if (event.Method == shareapi.Write.Method || event.Method == shareapi.Append.Method) && !event.IsResponse {
 			writeCount.Add(1)
 		} else if event.Method == shareapi.Read.Method && !event.IsResponse {
 			readCount.Add(1)

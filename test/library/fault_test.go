@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/share/store"
@@ -107,22 +108,20 @@ func TestSilentServers(t *testing.T) {
 func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		// The memory limit is too small to keep a copy of the stream.
-		client, data := openClient(t, cluster, coset.Options{MemoryLimit: 2 << 20}), generateData(6_000_000, 3)
+		// The memory limit is too small to keep a copy of the stream, and the lab cannot read it back.
+		lab, reader := cluster.NewLab(clustertest.LabOptions{Grants: bucket + ":write"}), openClient(t, cluster, coset.Options{})
+		client, data := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 2 << 20}), generateData(6_000_000, 3)
 		input := io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[3_000_000:]))
 		_, err := client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{Metadata: coset.Metadata{"name": "value"}})
 		require.NoError(t, err)
-		statistics := client.GetStatistics()
-		require.Positive(t, statistics.RetryCount)
-		require.Greater(t, statistics.FetchedBytes, int64(3_000_000), "the stream was not read back")
-		require.Equal(t, 40, lookUpHead(t, cluster, "stream").Descriptor.Dimension)
-		requireObjectData(t, client, "stream", data)
+		require.Positive(t, client.GetStatistics().RetryCount)
+		require.Equal(t, []int{54, 40}, listSourceDimensions(t, cluster, "stream"))
+		requireObjectData(t, reader, "stream", data)
 
-		// Without rank k there is nothing to read back.
 		input = io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g01", "g03") }), newStream(data[3_000_000:]))
 		_, err = client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{})
 		require.ErrorIs(t, err, coset.ErrUnavailable)
-		require.ErrorContains(t, err, "cannot be read again")
+		require.ErrorContains(t, err, "nothing was stored")
 		requireBudgetReleased(t, client)
 	})
 }

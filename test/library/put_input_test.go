@@ -19,7 +19,6 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 )
 
@@ -123,14 +122,10 @@ func TestSlowStreamSurvivesARollingRestart(t *testing.T) {
 	})
 }
 
-func TestKnownBugSilentStreamFailsInRollingRestart(t *testing.T) {
+func TestSilentStreamSurvivesARollingRestart(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		err := putDuringRollingRestart(t, cluster, 0)
-		if err != nil {
-			require.ErrorContains(t, err, "the input stream cannot be read again")
-		}
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		require.NoError(t, putDuringRollingRestart(t, cluster, 0))
 	})
 }
 

@@ -100,8 +100,8 @@ func TestRewriteRestoresFullDimensionAndErasesOldShares(t *testing.T) {
 		usage, err := cluster.Session.Catalog.ListUsage(t.Context())
 		require.NoError(t, err)
 		require.Contains(t, usage, catalog.Usage{Lab: "sequencer", ObjectCount: 3, ObjectBytes: 3 * int64(len(data))})
-		cluster.WaitUntil(3*time.Minute, "only the 5 current segments have shares", func() bool {
-			return cluster.GetServer(topology.ServerID{}).Store.GetUsage().ShareCount == 5
+		cluster.WaitUntil(3*time.Minute, "only the 4 current segments have shares", func() bool {
+			return cluster.GetServer(topology.ServerID{}).Store.GetUsage().ShareCount == 4
 		})
 		require.Zero(t, cluster.FetchReport().ReducedDimensionSegmentCount)
 	})

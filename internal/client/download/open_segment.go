@@ -23,11 +23,9 @@ var errVersionExpired = fmt.Errorf("%w; read the key again", errcode.ErrVersionE
 type source struct {
 	downloader *Downloader
 	// record is the catalog's. Its lengths are not verified.
-	record catalog.SegmentRecord
-	id     segment.ID
-	code   *mrlrc.Code
-	// isUnregistered is set for a segment that the catalog does not know, and so cannot locate.
-	isUnregistered   bool
+	record           catalog.SegmentRecord
+	id               segment.ID
+	code             *mrlrc.Code
 	isUploadMetadata bool
 	// requiresVerification refuses the rows of format 1 that too few shares confirm.
 	requiresVerification bool
@@ -128,7 +126,7 @@ func (s *openSegment) getAvoidedShares() mrlrc.ShareSet {
 // catalog whether the segment has moved.
 func (s *openSegment) resolveServers(ctx context.Context, isRefresh bool, timeout time.Duration) ([]topology.ServerID, error) {
 	placementID, servers := s.holders.GetLocation()
-	if servers != nil && (!isRefresh || s.isUnregistered) {
+	if servers != nil && !isRefresh {
 		return servers, nil
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, transfer.ErrTimeout)

@@ -12,7 +12,6 @@ import (
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/topology"
 )
 
 // These estimate the memory of a piece, of a source, and of a piece that is open, with its decoder.
@@ -73,17 +72,6 @@ func (d *Downloader) OpenSegment(bucket string, binding segment.Binding, record 
 	}
 	head.isUploadMetadata = binding.Role == segment.RoleUploadMetadata
 	return &Version{downloader: d, head: head.openPiece(&piece, binding.ComputeDigest(head.id)), binding: binding, size: record.DataLength}, nil
-}
-
-// OpenUnregisteredSegment is OpenSegment for a segment on servers that the catalog does not know. Its writer may have ended it early.
-func (d *Downloader) OpenUnregisteredSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord, servers []topology.ServerID) (*Version, error) {
-	v, err := d.OpenSegment(bucket, binding, record)
-	if err != nil {
-		return nil, err
-	}
-	v.head.isUnregistered = true
-	v.head.holders.SetServers(servers)
-	return v, nil
 }
 
 // OpenVersion checks the catalog's answer to a lookup of bucket and key. It does no I/O.
@@ -238,7 +226,7 @@ func (v *Version) verifyTrailer(encoded []byte) (transfer.Trailer, error) {
 	switch {
 	case err != nil:
 		return transfer.Trailer{}, err
-	case trailer.IsTruncated && !v.head.isUnregistered:
+	case trailer.IsTruncated:
 		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog returned a segment that its writer abandoned")
 	case (trailer.Manifest != nil) != v.hasManifest:
 		return transfer.Trailer{}, errcode.New(errcode.Corrupt, "the catalog and the sealed trailer disagree on whether the version has a manifest")

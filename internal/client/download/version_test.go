@@ -31,7 +31,7 @@ type testClient struct {
 func newTestClient(cluster *session.Session) *testClient {
 	engine := transfer.NewEngine(transfer.Options{Transport: cluster.Transport, Timeout: time.Minute, MemoryLimit: 64 << 20})
 	downloader := download.NewDownloader(engine, cluster, -1)
-	return &testClient{cluster: cluster, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader, cluster, entropy.New(nil))}
+	return &testClient{cluster: cluster, engine: engine, downloader: downloader, uploader: upload.NewUploader(downloader.Engine, cluster, entropy.New(nil))}
 }
 
 // storeSegment writes a segment and does not register it.

@@ -31,7 +31,7 @@ type Trailer struct {
 	Metadata map[string]string `cbor:"2,keyasint,omitempty"`
 	// PartsHash is catalog.HashParts of the version's parts, in the head of a multipart version.
 	PartsHash []byte `cbor:"3,keyasint,omitempty"`
-	// IsTruncated marks a segment that its writer ended early. It is never part of a version.
+	// IsTruncated marks a segment that a writer of release 0.4.0 ended early. It is never part of a version.
 	IsTruncated bool `cbor:"4,keyasint,omitempty"`
 	// PartTreeHash is the catalog.PartTree.Hash of a version with more than one page of parts.
 	PartTreeHash []byte `cbor:"5,keyasint,omitempty"`

@@ -39,8 +39,7 @@ type attempt struct {
 	code     *mrlrc.Code
 	writeKey *segment.WriteKey
 	signal   chan struct{}
-	// An attempt has either input and encoder, or extent.
-	input   *input
+	// An attempt has either encoder or extent.
 	encoder *segment.Encoder
 	extent  *extent
 	// record and commitBytes belong to the goroutine that reads the input.
@@ -89,7 +88,7 @@ func (a *attempt) setWriteKey(key *segment.WriteKey) {
 	a.writeKey, a.record.Descriptor = key, key.GetDescriptor()
 }
 
-func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, in *input, deadline *writestate.Deadline) (*attempt, error) {
+func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, deadline *writestate.Deadline) (*attempt, error) {
 	a, err := u.newAttempt(target, request, deadline, make(chan struct{}, 1))
 	if err == nil {
 		a.encoder, err = segment.NewEncoder(a.code, a.record.Descriptor, target.servers, request.Binding, u.entropy)
@@ -97,13 +96,9 @@ func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, in *i
 	if err != nil {
 		return nil, err
 	}
-	a.input = in
 	a.setWriteKey(a.encoder.WriteKey)
 	return a, nil
 }
-
-// canSpool reports whether the shares are the only copy of the input.
-func (a *attempt) canSpool() bool { return a.input != nil && !a.input.canRewind() }
 
 // admitBatch waits until the budget has room for the shares of batch, and allocates them.
 func (a *attempt) admitBatch(ctx context.Context, batch *writeBatch) error {
@@ -163,17 +158,11 @@ func (a *attempt) getError() error {
 	return a.err
 }
 
-// hasLostWriteRule reports whether the attempt must read no more input: it has failed, or can only become a spool.
+// hasLostWriteRule reports whether the attempt has failed, and must read no more input.
 func (a *attempt) hasLostWriteRule() bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return !a.state.CanSpare(mrlrc.ShareSet{})
-}
-
-func (a *attempt) isReadable() bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.state.IsReadable()
 }
 
 func (a *attempt) getWrittenSegment() catalog.WrittenSegment {

@@ -18,11 +18,8 @@ import (
 // renewalsPerTimeout is how often per abandon timeout an attempt that sends nothing else renews its shares.
 const renewalsPerTimeout = 6
 
-// connectionCheckInterval is how often the attempt of a stream looks for servers that have closed their connection.
-const connectionCheckInterval = 250 * time.Millisecond
-
-// renewal keeps servers from discarding the shares of an attempt that waits: for its reader, for the link, or while it is
-// read back. attempt.mutex guards it.
+// renewal keeps servers from discarding the shares of an attempt that waits: for its reader or for the link.
+// attempt.mutex guards it.
 type renewal struct {
 	timer *time.Timer // nil unless the renewals run
 	// settledCount is the state's at the last expiry of timer.
@@ -40,25 +37,6 @@ func (a *attempt) startRenewalsLocked(batch *writeBatch) {
 	a.renewal.hasFinalBatch = batch.isFinal
 	if a.renewal.timer == nil && batch.isBulk() {
 		a.renewal.timer = time.AfterFunc(a.getRenewalInterval(), a.renewShares)
-		if a.input.seeker == nil {
-			time.AfterFunc(connectionCheckInterval, a.renewDisconnectedShares)
-		}
-	}
-}
-
-// renewDisconnectedShares finds the servers that have lost their ranges in a restart while the attempt waited for its input.
-// A stream must learn of them while the others still have the rank for a spool.
-func (a *attempt) renewDisconnectedShares() {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.state.IsFinished() || a.renewal.hasFinalBatch {
-		return
-	}
-	time.AfterFunc(connectionCheckInterval, a.renewDisconnectedShares)
-	for index := range a.state.GetHolders().Intersect(a.state.GetLive()).All() {
-		if load := a.uploader.Transport.GetLoad(a.servers[index]); !load.IsConnected && load.PendingCallCount == 0 {
-			a.sendRenewalLocked(index)
-		}
 	}
 }
 

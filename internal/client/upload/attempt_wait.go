@@ -77,7 +77,7 @@ func (a *attempt) evaluateState(isReady func() bool) (isDone bool, checkDelay ti
 	switch {
 	case a.err != nil:
 		return false, 0, a.err
-	case !a.state.CheckViability(a.canSpool()):
+	case !a.state.CanSpare(mrlrc.ShareSet{}):
 		return false, 0, a.explainShortageLocked(a.state.GetLive())
 	case a.state.IsIdle():
 		return isReady(), idleCheckDelay, nil
@@ -134,7 +134,7 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 		return blockers, false, nil
 	}
 	observation := a.observeServersLocked(waiting, frozenDelay, now)
-	blockers = a.state.SelectBlockers(observation, now, a.canSpool())
+	blockers = a.state.SelectBlockers(observation, now)
 	if canSpare = a.state.CanSpare(blockers); canSpare && !isQueued && !a.renewal.hasFinalBatch && (a.extent == nil || len(a.extent.syncs) == 0) {
 		// Unless their shares hold the memory for which it waits, they delay nothing yet, and may still catch up.
 		return mrlrc.ShareSet{}, true, nil

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/upload/writestate"
+	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
@@ -33,6 +34,12 @@ type extent struct {
 	// pollTimer signals the writer while a sync or the end of the extent is due at a later time.
 	pollTimer  *time.Timer
 	committing sync.WaitGroup
+
+	// A server takes a range only after the earlier ones, so batches are sent in order. sendMutex guards unsent, and is taken before the
+	// attempt's mutex.
+	sendMutex sync.Mutex
+	unsent    []*writeBatch
+	sequence  window.Sequence
 
 	// rowCount and byteCount cover all assigned pieces. syncedRowCount and syncedBytes are their values at the last sync.
 	rowCount, syncedRowCount int64
@@ -204,7 +211,7 @@ func (e *extent) startBatch(ctx context.Context, pending *pendingPiece, encoder 
 	if firstRow+rowCount == layout.GetRowCount() {
 		e.setMode(batch, e.selectLastMode(pending))
 	}
-	batch.chunkCount.Store(int32((rowCount + segment.MaxRunRows - 1) / segment.MaxRunRows))
+	e.enqueueBatch(batch, (rowCount+segment.MaxRunRows-1)/segment.MaxRunRows)
 	for row := firstRow; row < firstRow+rowCount; row += segment.MaxRunRows {
 		e.workers.run(func() {
 			err := e.getError()
@@ -220,6 +227,23 @@ func (e *extent) startBatch(ctx context.Context, pending *pendingPiece, encoder 
 		})
 	}
 	return nil
+}
+
+// enqueueBatch precedes the encoding of the chunks of batch.
+func (e *extent) enqueueBatch(batch *writeBatch, chunkCount int64) {
+	batch.chunkCount.Store(int32(chunkCount))
+	e.sendMutex.Lock()
+	defer e.sendMutex.Unlock()
+	e.unsent = append(e.unsent, batch)
+}
+
+func (e *extent) sendEncodedBatches() {
+	e.sendMutex.Lock()
+	defer e.sendMutex.Unlock()
+	for len(e.unsent) > 0 && e.unsent[0].chunkCount.Load() == 0 {
+		e.unsent[0].send()
+		e.unsent = slices.Delete(e.unsent, 0, 1)
+	}
 }
 
 func (e *extent) newBatch(firstRow, rowCount int64, mode shareapi.AppendMode) *writeBatch {
@@ -255,7 +279,8 @@ func (e *extent) sendEmptyBatch(ctx context.Context, mode shareapi.AppendMode) e
 		return err
 	}
 	e.setMode(batch, mode)
-	batch.send()
+	e.enqueueBatch(batch, 0)
+	e.sendEncodedBatches()
 	return nil
 }
 

@@ -201,7 +201,7 @@ func (in *input) canRewind() bool { return in.seeker != nil || !in.isCopyDropped
 // rewind makes the input start again.
 func (in *input) rewind() error {
 	if !in.canRewind() {
-		return errors.New("the input stream cannot be read again")
+		return errors.New("the input stream cannot be read again before the cluster's upgrade has ended")
 	}
 	if in.seeker != nil {
 		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes, in.offset = in.seeker, false, false, 0, 0
@@ -214,17 +214,12 @@ func (in *input) rewind() error {
 	for _, chunk := range in.copies {
 		consumed = append(consumed, chunk.Bytes...)
 	}
-	in.restart(bytes.NewReader(consumed))
-	return nil
-}
-
-// restart makes a stream start again, given a reader of all the bytes read since the last start.
-func (in *input) restart(consumed io.Reader) {
 	if in.isAtEnd {
-		in.reader = consumed
+		in.reader = bytes.NewReader(consumed)
 	} else {
-		in.reader = io.MultiReader(consumed, in.reader)
+		in.reader = io.MultiReader(bytes.NewReader(consumed), in.reader)
 	}
 	in.releaseCopies()
-	in.isCopyDropped, in.isAtEnd, in.offset = false, false, 0
+	in.isAtEnd, in.offset = false, 0
+	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -17,9 +16,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
-
-// UsesExtents stays off until repair covers extents.
-var UsesExtents = os.Getenv("COSET_EXTENTS") != ""
 
 // ObjectRequest describes the write of a whole version.
 type ObjectRequest struct {
@@ -33,9 +29,6 @@ type ObjectRequest struct {
 
 // canWriteExtents is false until the cluster's upgrade from release 0.4.0 has ended.
 func (u *Uploader) canWriteExtents(ctx context.Context) (bool, error) {
-	if !UsesExtents {
-		return false, nil
-	}
 	if u.credentials.GetConfig().HasCatalogFormat5() {
 		return true, nil
 	}

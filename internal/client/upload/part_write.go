@@ -2,6 +2,7 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -99,7 +100,7 @@ func (p *partWrite) waitForResult(ctx context.Context, readErr error) (*catalog.
 	case p.isCommitting:
 		w.endPartLocked(p, nil, errcode.New(errcode.OutcomeUnknown,
 			"the outcome is unknown, so read the current state before relying on it: %w", ctx.Err()))
-	case ctx.Err() != nil:
+	case ctx.Err() != nil && (readErr == nil || errors.Is(readErr, context.Cause(ctx))):
 		w.endPartLocked(p, nil, ctx.Err())
 	default:
 		w.endPartLocked(p, nil, readErr)

@@ -50,8 +50,8 @@ type chunk struct {
 func (c *chunk) getLength() int { return c.dataLength + len(c.trailerPart) }
 
 // sendPayload reads the input and starts its encoding. When it returns, the input is no longer in use.
-func (a *attempt) sendPayload(ctx context.Context, getTrailer func() (transfer.Trailer, error)) error {
-	p := &payloadReader{attempt: a, input: a.input, getTrailer: getTrailer, rowSize: a.encoder.GetRowPayloadSize()}
+func (a *attempt) sendPayload(ctx context.Context, in *input, getTrailer func() (transfer.Trailer, error)) error {
+	p := &payloadReader{attempt: a, input: in, getTrailer: getTrailer, rowSize: a.encoder.GetRowPayloadSize()}
 	defer p.workers.running.Wait()
 	for isFinal := false; !isFinal; {
 		chunks, err := p.readBatch(ctx)
@@ -150,8 +150,7 @@ func (p *payloadReader) readBatch(ctx context.Context) (chunks []chunk, err erro
 // readChunk gives c length bytes of the payload, or fewer at its end.
 func (p *payloadReader) readChunk(ctx context.Context, c *chunk, length int) (err error) {
 	record := &p.attempt.record
-	isTruncated := p.trailer == nil && p.attempt.hasLostWriteRule()
-	if p.trailer == nil && !isTruncated {
+	if p.trailer == nil {
 		if c.inputOffset, c.dataLength, err = p.input.skipBytes(length); err == nil && !p.input.canReadAt() {
 			c.plaintext = buffer.GetPlaintext(length)
 			c.dataLength, err = p.input.readInto(ctx, c.plaintext.Bytes, p.attempt.hasLostWriteRule)
@@ -159,18 +158,15 @@ func (p *payloadReader) readChunk(ctx context.Context, c *chunk, length int) (er
 		if record.DataLength += int64(c.dataLength); record.DataLength > maxDataLength {
 			return errcode.New(errcode.Invalid, "the input exceeds the limit of %d bytes per segment", int64(maxDataLength))
 		}
-		if isTruncated = !p.input.isAtEnd; err != nil || isTruncated && c.dataLength == length {
+		if err != nil || !p.input.isAtEnd && c.dataLength == length {
 			return err
 		}
-	}
-	if isTruncated {
-		// This fails unless the attempt continues as a spool.
-		if _, _, err := p.attempt.evaluateState(func() bool { return true }); err != nil {
+		if !p.input.isAtEnd {
+			// This explains why the write rule is lost.
+			_, _, err := p.attempt.evaluateState(func() bool { return true })
 			return err
 		}
-	}
-	if p.trailer == nil {
-		if err := p.prepareTrailer(isTruncated); err != nil {
+		if err := p.prepareTrailer(); err != nil {
 			return err
 		}
 	}
@@ -179,12 +175,10 @@ func (p *payloadReader) readChunk(ctx context.Context, c *chunk, length int) (er
 	return nil
 }
 
-func (p *payloadReader) prepareTrailer(isTruncated bool) (err error) {
-	trailer := transfer.Trailer{IsTruncated: true}
-	if !isTruncated {
-		if trailer, err = p.getTrailer(); err != nil {
-			return err
-		}
+func (p *payloadReader) prepareTrailer() error {
+	trailer, err := p.getTrailer()
+	if err != nil {
+		return err
 	}
 	p.trailer, err = transfer.EncodeTrailer(trailer)
 	p.attempt.record.TrailerLength = int64(len(p.trailer))

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
@@ -20,7 +19,7 @@ func TestCommitReportsSharesResentAfterLinkFailure(t *testing.T) {
 		lab := cluster.NewLab(clustertest.LabOptions{})
 		connections := lab.OpenSession()
 		engine := transfer.NewEngine(transfer.Options{Transport: connections.Transport, Timeout: time.Minute, MemoryLimit: 64 << 20})
-		uploader := NewUploader(download.NewDownloader(engine, connections, -1), connections, entropy.New(nil))
+		uploader := NewUploader(engine, connections, entropy.New(nil))
 		writeSegment := func(beforeSend func()) (committed catalog.WrittenSegment) {
 			attemptCount := 0
 			require.NoError(t, uploader.WriteSegment(t.Context(), WriteRequest{

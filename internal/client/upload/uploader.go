@@ -15,7 +15,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
-	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/entropy"
@@ -29,8 +28,6 @@ type Uploader struct {
 	catalog     *catalogclient.Client
 	credentials *identity.Credentials
 	entropy     entropy.Source
-	// downloader reads a long stream back for a retry.
-	downloader *download.Downloader
 
 	writeGroups writeGroups
 	// uploads holds the state of the latest multipart uploads.
@@ -54,13 +51,13 @@ type Statistics struct {
 	SentBytes, RetryCount, DegradedCount int64
 }
 
-// NewUploader returns an Uploader that shares the transfer.Engine of downloader. It does no I/O.
-func NewUploader(downloader *download.Downloader, cluster *session.Session, source entropy.Source) *Uploader {
+// NewUploader returns an Uploader. It does no I/O.
+func NewUploader(engine *transfer.Engine, cluster *session.Session, source entropy.Source) *Uploader {
 	uploads, _ := lru.NewWithEvict(maxUploadCount, func(_ catalog.UploadReference, upload *Upload) { upload.end() }) // Fails only for a size below 1.
 	closing, cancel := context.WithCancel(context.Background())
 	return &Uploader{
 		uploads: uploads, closing: closing, close: cancel,
-		Engine: downloader.Engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source, downloader: downloader,
+		Engine: engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source,
 		unwritableUntil: map[topology.ServerID]time.Duration{},
 	}
 }

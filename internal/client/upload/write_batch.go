@@ -105,7 +105,11 @@ func (b *writeBatch) finishChunk(err error) {
 	if err != nil {
 		b.attempt.abort(err)
 	}
-	if b.chunkCount.Add(-1) == 0 {
+	switch {
+	case b.chunkCount.Add(-1) > 0:
+	case b.attempt.extent != nil:
+		b.attempt.extent.sendEncodedBatches()
+	default:
 		b.send()
 	}
 }
@@ -174,6 +178,7 @@ func (b *writeBatch) start() mrlrc.ShareSet {
 	a.sentBatches = append(a.sentBatches, b)
 	maxBacklogBytes := max(minBacklogBytes, a.uploader.Budget.GetEqualPart()/backlogDivisor)
 	if a.extent != nil {
+		a.extent.sequence.Add(&b.flight)
 		maxBacklogBytes = max(3*int64(b.MessageSize), a.uploader.MemoryLimit/extentBacklogDivisor)
 	}
 	recipients := a.state.StartBatch(&b.Batch, maxBacklogBytes, wait.GetMonotonicTime())

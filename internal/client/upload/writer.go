@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/memory"
@@ -16,9 +15,6 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
-
-// longWriteTime is the duration after which a stream checks its placement before it commits.
-const longWriteTime = time.Second
 
 // WriteRequest describes one segment to write.
 type WriteRequest struct {
@@ -39,8 +35,7 @@ type WriteRequest struct {
 // key and randomness until the timeout passes without progress.
 //
 // A retry needs the input again. It seeks if it can, and otherwise replays a short stream from memory.
-// A long stream is replayed from the cluster: when the write rule can no longer hold, the segment is
-// ended on the remaining servers, never registered, and read back as the start of the next attempt.
+// A long stream cannot be retried. It is a single segment only until the cluster's upgrade has ended.
 func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error {
 	in, err := newInput(request.Input, request.SizeHint, u.Budget)
 	if err != nil {
@@ -77,11 +72,10 @@ func (u *Uploader) writeInput(ctx context.Context, in *input, request WriteReque
 		}
 		if a != nil {
 			u.retryCount.Add(1)
-			release, rewindErr := a.rewindInput(ctx, &request)
-			if rewindErr != nil {
+			a.discard()
+			if rewindErr := in.rewind(); rewindErr != nil {
 				return errcode.New(errcode.Unavailable, "nothing was stored: %v; %v, so send it again", err, rewindErr)
 			}
-			defer release()
 		}
 		if err := transfer.WaitBeforeRetry(ctx, &backoff, retryCount); err != nil {
 			return err
@@ -109,18 +103,18 @@ func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequ
 	if err != nil {
 		return nil, err
 	}
-	a, err := u.newSegmentAttempt(target, request, in, deadline)
+	a, err := u.newSegmentAttempt(target, request, deadline)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { u.Budget.ReleaseGranted(memory.ShareReservation, a.commitBytes) }()
-	if err = a.sendPayload(ctx, request.GetTrailer); err == nil {
+	if err = a.sendPayload(ctx, in, request.GetTrailer); err == nil {
 		err = a.waitUntilStored(ctx)
 	}
-	if a.finish(err == nil || !in.canRewind() && a.isReadable()); err != nil {
+	if a.finish(err == nil); err != nil {
 		return a, err
 	}
-	err = a.commit(ctx, request, wait.GetMonotonicTime()-startTime > longWriteTime)
+	err = a.commit(ctx, request)
 	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(u.catalog.GetCachedMap()) {
 		deadline.Restart(wait.GetMonotonicTime())
 	}
@@ -145,40 +139,13 @@ func (a *attempt) isPlacementReplaced(clusterMap *topology.Map) bool {
 	return placement == nil || placement.Successor != 0
 }
 
-func (a *attempt) commit(ctx context.Context, request *WriteRequest, isLong bool) error {
+func (a *attempt) commit(ctx context.Context, request *WriteRequest) error {
 	u := a.uploader
 	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
 	defer cancel()
-	// The catalog frees a segment that it refuses, and this may be the only copy of the stream.
-	if isLong && !a.input.canRewind() {
-		if clusterMap, err := u.catalog.RefreshMap(ctx); err == nil && a.isPlacementReplaced(clusterMap) {
-			return errcode.New(errcode.Stale, "placement %d was replaced during the write", a.placement)
-		}
-	}
 	err := request.Commit(ctx, a.getWrittenSegment())
 	if err == nil && a.dimension < a.config.Dimension {
 		u.degradedCount.Add(1)
 	}
 	return err
-}
-
-// rewindInput prepares the input for another attempt, and discards a once that is possible. The caller must call
-// release at the end of the write.
-func (a *attempt) rewindInput(ctx context.Context, request *WriteRequest) (release func(), err error) {
-	u, in := a.uploader, a.input
-	if in.canRewind() || !a.isReadable() || !u.credentials.GetSelf().CanRead(request.Bucket) {
-		a.discard()
-		return func() {}, in.rewind()
-	}
-	version, err := u.downloader.OpenUnregisteredSegment(request.Bucket, request.Binding, a.record, a.servers)
-	if err != nil {
-		a.discard()
-		return nil, err
-	}
-	reader := version.NewReader(ctx, 0, version.GetSize(), false)
-	in.restart(reader)
-	return func() {
-		_ = reader.Close() // It never fails.
-		a.discard()
-	}, nil
 }

@@ -25,6 +25,8 @@ type Flight struct {
 	size     int64
 	charges  []charge // by share index
 	isUrgent bool
+	// finishTag is 0, or the position in the queue that Sequence.Add has given to all calls.
+	finishTag int64
 
 	queuedCount atomic.Int32
 	// releaseTime is when a call that had waited for the window was last sent.
@@ -46,8 +48,20 @@ type charge struct {
 func (f *Flight) Reset(ctx context.Context, window *Window, servers []topology.ServerID, calls []transport.Call, bodySize int, isUrgent bool) {
 	f.window, f.ctx, f.servers, f.calls, f.size = window, ctx, servers, calls, int64(bodySize+callOverhead)
 	f.charges = slices.Grow(f.charges[:0], len(calls))[:len(calls)]
-	f.isUrgent = isUrgent
+	f.isUrgent, f.finishTag = isUrgent, 0
 	f.releaseTime.Store(0)
+}
+
+// Sequence keeps flights in order, for calls that a server answers only after the earlier ones. They would otherwise fill the window
+// while those wait for it. The zero value is empty.
+type Sequence struct{ lastTag int64 }
+
+// Add follows the Reset of f. Its calls, also repeated ones, then leave the queue after those of the earlier flights.
+func (s *Sequence) Add(f *Flight) {
+	f.window.mutex.Lock()
+	defer f.window.mutex.Unlock()
+	s.lastTag = max(s.lastTag+1, f.window.queue.virtualTime+int64(len(f.calls))*f.size)
+	f.finishTag = s.lastTag
 }
 
 // Send starts the calls at indexes, at once if the window has room and otherwise later. It does not block.

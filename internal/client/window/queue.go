@@ -1,6 +1,9 @@
 package window
 
-import "container/heap"
+import (
+	"cmp"
+	"container/heap"
+)
 
 // queuedCalls are the calls of one Flight.Send that wait for the window.
 type queuedCalls struct {
@@ -22,7 +25,7 @@ type fairQueue struct {
 }
 
 func (q *fairQueue) add(entry *queuedCalls) {
-	entry.finishTag = q.virtualTime + int64(len(entry.indexes))*entry.flight.size
+	entry.finishTag = cmp.Or(entry.flight.finishTag, q.virtualTime+int64(len(entry.indexes))*entry.flight.size)
 	heap.Push(q, entry)
 }
 

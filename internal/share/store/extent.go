@@ -25,6 +25,8 @@ const (
 	maxUnsyncedLength = 4 << 20
 	// gapTimeout is how long a range waits for the one before it.
 	gapTimeout = 30 * time.Second
+	// firstGapTimeout applies while the share has no range. A writer sends them in order, so the first was probably lost in a restart.
+	firstGapTimeout = 2 * time.Second
 
 	// unrecordedLogNumber gives the newest shares the highest positions.
 	unrecordedLogNumber = math.MaxUint32
@@ -152,7 +154,11 @@ func (s *Store) completeAppend(ctx context.Context, staged *staging.Share, reque
 
 // waitForChange closes the share if a gap is not filled.
 func (s *Store) waitForChange(ctx context.Context, staged *staging.Share) error {
-	changed, timer := staged.Append.GetChangeChannel(), time.NewTimer(gapTimeout)
+	timeout := gapTimeout
+	if staged.Append.ReceivedLength == 0 {
+		timeout = firstGapTimeout
+	}
+	changed, timer := staged.Append.GetChangeChannel(), time.NewTimer(timeout)
 	defer timer.Stop()
 	staged.Unlock()
 	select {

@@ -12,7 +12,7 @@ Once the write rule is lost, it ends the segment as soon as the pending `Read` r
 
 **Cost.** The stream is read back and encoded again each time that the write rule is lost, which is several times in one rolling restart.
 
-**Still open.** The put fails, with that error and nothing stored, if one `Read` blocks while five servers of each group restart. Ending the segment during a `Read` would need a goroutine
-that outlives the attempt with the caller's reader; that was not built. By reading, it also fails if the stored part takes longer to encode again than the restarts leave.
+**What remained.** The put still failed if one `Read` blocked while five servers of each group restarted. [Extents](../../decisions/extent-writer.md) replaced this fix and the read-back:
+a stream is committed piece by piece, and its uncommitted pieces move to a new extent.
 
-**Tests.** `TestSlowStreamSurvivesARollingRestart`. `TestKnownBugSilentStreamFailsInRollingRestart` is expected to fail.
+**Tests.** `TestSlowStreamSurvivesARollingRestart`, `TestSilentStreamSurvivesARollingRestart`.

@@ -8,6 +8,6 @@
 
 **Fix.** Heartbeats and group reports carry each server's spare bytes. Rebalancing needs room for the placement. An evacuation prefers such a group, and changes to one after its target has lacked room for the grace period. While some placement has room, the leader lists nearly full servers as full, so that streams and old clients avoid them too. A put that can read its input again also retries elsewhere. Keeping the server's own flag set was rejected: it refuses small files in a cluster that has no other room.
 
-**Cost.** Two optional fields; a server of an earlier release counts as having room. A zone stays unbalanced if no placement fits, and `admin rebalance` says so. A long stream still fails if its placement fills during the put: its size is unknown at its start, and full servers cannot end the segment from which a retry would read it.
+**Cost.** Two optional fields; a server of an earlier release counts as having room. A zone stays unbalanced if no placement fits, and `admin rebalance` says so. A long stream still failed if its placement filled during the put, because full servers could not end the segment from which a retry would read it.
 
-**Test.** `TestRebuildLeavesTargetWithRoomForPartOfAShare`, `TestMoveDoesNotAlternateBetweenTargetsWithoutRoom`, `TestRebalanceSkipsGroupWithoutRoom`, `TestStreamsAvoidNearlyFullGroupsWhileOthersHaveRoom`, `TestPutOfFileLeavesPlacementWithoutRoom`. `TestKnownBugLongStreamFailsWhenItsPlacementFills` is expected to fail.
+**Test.** `TestRebuildLeavesTargetWithRoomForPartOfAShare`, `TestMoveDoesNotAlternateBetweenTargetsWithoutRoom`, `TestRebalanceSkipsGroupWithoutRoom`, `TestStreamsAvoidNearlyFullGroupsWhileOthersHaveRoom`, `TestPutOfFileLeavesPlacementWithoutRoom`. `TestLongStreamLeavesAPlacementThatFills` passes since [extents](../../decisions/extent-writer.md).

@@ -13,7 +13,6 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
-	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/client/upload"
@@ -47,7 +46,7 @@ func runPut(configPath, bucket, key string, numbers []string) error {
 	}})
 	cluster := &session.Session{Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClient(connections, credentials)}
 	engine := transfer.NewEngine(transfer.Options{Transport: connections, Timeout: 30 * time.Second, MemoryLimit: 64 << 20})
-	uploader := upload.NewUploader(download.NewDownloader(engine, cluster, -1), cluster, entropy.New(nil))
+	uploader := upload.NewUploader(engine, cluster, entropy.New(nil))
 	return uploader.WriteSegment(context.Background(), upload.WriteRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: content.NewReader(),
 		GetTrailer: func() (transfer.Trailer, error) { return transfer.Trailer{}, nil },

@@ -68,13 +68,6 @@ func (h *Holders) SetPlacementServers(placement topology.PlacementID, servers []
 	return h.servers
 }
 
-// SetServers records the servers of a segment that the catalog does not know. No move can have left it other holders.
-func (h *Holders) SetServers(servers []topology.ServerID) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.setServersLocked(servers)
-}
-
 // setServersLocked stores servers, with each of foundHolders at its share index.
 func (h *Holders) setServersLocked(servers []topology.ServerID) {
 	if h.servers = servers; len(h.foundHolders) > 0 {

@@ -37,22 +37,12 @@ func (s *State) CanSpare(servers mrlrc.ShareSet) bool {
 	return s.satisfiesWriteRule(s.live.Subtract(servers))
 }
 
-// CheckViability reports whether the attempt should go on. canSpool says that the input cannot be read again. An attempt
-// that has lost the write rule but not rank k then turns into a spool.
-func (s *State) CheckViability(canSpool bool) bool {
-	if !s.isSpool && s.satisfiesWriteRule(s.live) {
-		return true
-	}
-	s.isSpool = canSpool && s.hasRank(s.live)
-	return s.isSpool
-}
-
 // GetOutcome prefers shares on the disks that the map expects, because the catalog does not count the others.
 func (s *State) GetOutcome() Outcome {
 	switch isIdle := len(s.unsettled) == 0 && s.GetWaiting().IsEmpty(); {
-	case !s.isSpool && (s.satisfiesWriteRule(s.registered) || isIdle && s.satisfiesWriteRule(s.stored)):
+	case s.satisfiesWriteRule(s.registered) || isIdle && s.satisfiesWriteRule(s.stored):
 		return Stored
-	case isIdle || s.live.Subtract(s.stored).IsEmpty() && s.isSpool:
+	case isIdle:
 		return Failed
 	}
 	return Pending
@@ -71,9 +61,8 @@ type Observation struct {
 // those that are unresponsive, and after half the timeout also those that answer only pings. An attempt waits longer
 // the more of its work a restart would lose.
 //
-// If most servers are late or none is heard, the client's own link is the cause and it returns none. Nor does it give up the
-// rank that a spool needs.
-func (s *State) SelectBlockers(observation Observation, now time.Duration, canSpool bool) mrlrc.ShareSet {
+// If most servers are late or none is heard, the client's own link is the cause and it returns none.
+func (s *State) SelectBlockers(observation Observation, now time.Duration) mrlrc.ShareSet {
 	blockers, idleTime := s.GetWaiting(), s.deadline.GetIdleTime(now)
 	restartDelay := observation.FrozenDelay + (now-idleTime-s.startTime)/restartDelayDivisor
 	if !observation.IsLinkAlive || 2*blockers.Count() > s.live.Count() || idleTime <= min(restartDelay, s.deadline.timeout/2) {
@@ -81,9 +70,6 @@ func (s *State) SelectBlockers(observation Observation, now time.Duration, canSp
 	}
 	if idleTime <= s.deadline.timeout/2 {
 		blockers = blockers.Intersect(observation.Unresponsive)
-	}
-	if canSpool && !s.hasRank(s.live.Subtract(blockers)) {
-		return mrlrc.ShareSet{}
 	}
 	return blockers
 }
@@ -120,9 +106,6 @@ func (s *State) GetSettledCount() int { return s.settledCount }
 
 // ListAcknowledgements returns the disk of each durable share, and zero for the others.
 func (s *State) ListAcknowledgements() []topology.DiskID { return slices.Clone(s.disks) }
-
-// IsReadable reports whether the durable shares determine the segment.
-func (s *State) IsReadable() bool { return s.hasRank(s.stored) }
 
 // IsIdle reports whether no batch is being encoded or has a pending message.
 func (s *State) IsIdle() bool { return s.openBatchCount == 0 }

@@ -51,8 +51,6 @@ type State struct {
 	// openBatchCount counts the batches that are being encoded or have a pending message.
 	openBatchCount int
 	settledCount   int
-	// isSpool is set once the write rule is lost and the segment is continued only to be read back.
-	isSpool bool
 }
 
 // NewState starts an attempt at recipients.
@@ -104,7 +102,7 @@ func (s *State) RecordAcceptance(batch *Batch, index int, disk, expectedDisk top
 		return false
 	}
 	s.deadline.RecordActivity(now)
-	return s.settleBatches(now) || s.openBatchCount == 0 || disk != 0 && (s.isSpool || s.satisfiesWriteRule(s.stored))
+	return s.settleBatches(now) || s.openBatchCount == 0 || disk != 0 && s.satisfiesWriteRule(s.stored)
 }
 
 // RecordFailure ends a pending message, and drops its server.

@@ -67,21 +67,19 @@ func TestBlockers(t *testing.T) {
 	for name, c := range map[string]struct {
 		late, unresponsive, expected mrlrc.ShareSet
 		now                          time.Duration
-		canSpool, isLinkSilent       bool
+		isLinkSilent                 bool
 	}{
-		"too early":                {late: pair, unresponsive: pair, now: frozenDelay / 2},
-		"frozen":                   {late: pair, unresponsive: pair, now: 2 * frozenDelay, expected: pair},
-		"slow disks":               {late: pair, unresponsive: none, now: 2 * frozenDelay},
-		"blocked disks":            {late: pair, unresponsive: none, now: timeout - 1, expected: pair},
-		"silent link":              {late: pair, unresponsive: pair, now: timeout - 1, isLinkSilent: true},
-		"own link":                 {late: all.Subtract(group), unresponsive: all, now: timeout - 1},
-		"spool keeps rank":         {late: group, unresponsive: all, now: timeout - 1, canSpool: true, expected: group},
-		"spool would lose rank 54": {late: group.Union(config.Shape.GetZoneShares(3)), unresponsive: all, now: timeout - 1, canSpool: true},
+		"too early":     {late: pair, unresponsive: pair, now: frozenDelay / 2},
+		"frozen":        {late: pair, unresponsive: pair, now: 2 * frozenDelay, expected: pair},
+		"slow disks":    {late: pair, unresponsive: none, now: 2 * frozenDelay},
+		"blocked disks": {late: pair, unresponsive: none, now: timeout - 1, expected: pair},
+		"silent link":   {late: pair, unresponsive: pair, now: timeout - 1, isLinkSilent: true},
+		"own link":      {late: all.Subtract(group), unresponsive: all, now: timeout - 1},
 	} {
 		state := newState()
 		sendBatch(state, c.late, 0)
 		observation := writestate.Observation{Unresponsive: c.unresponsive, FrozenDelay: frozenDelay, IsLinkAlive: !c.isLinkSilent}
-		require.Equal(t, c.expected, state.SelectBlockers(observation, c.now, c.canSpool), name)
+		require.Equal(t, c.expected, state.SelectBlockers(observation, c.now), name)
 	}
 }
 
@@ -92,8 +90,8 @@ func TestLongAttemptWaitsLongerBeforeItsRestart(t *testing.T) {
 		state.RecordAcceptance(batch, index, 0, disk, 21*time.Second)
 	}
 	observation := writestate.Observation{Unresponsive: pair, FrozenDelay: frozenDelay, IsLinkAlive: true}
-	require.True(t, state.SelectBlockers(observation, 26*time.Second, false).IsEmpty())
-	require.Equal(t, pair, state.SelectBlockers(observation, 28*time.Second, false))
+	require.True(t, state.SelectBlockers(observation, 26*time.Second).IsEmpty())
+	require.Equal(t, pair, state.SelectBlockers(observation, 28*time.Second))
 }
 
 func TestUnexpectedDisksCountOnceNoLiveServerIsPending(t *testing.T) {
@@ -104,14 +102,16 @@ func TestUnexpectedDisksCountOnceNoLiveServerIsPending(t *testing.T) {
 	require.Equal(t, writestate.Stored, state.GetOutcome())
 }
 
-func TestSpoolIsNeverStored(t *testing.T) {
+func TestSyncCountsOnlyItsOwnAcknowledgements(t *testing.T) {
 	state := newState()
-	state.DropServers(config.Shape.GetZoneShares(1), 0)
-	require.False(t, state.CheckViability(false))
-	require.True(t, state.CheckViability(true))
-	sendBatch(state, mrlrc.ShareSet{}, disk)
-	require.Equal(t, writestate.Failed, state.GetOutcome())
-	require.True(t, state.IsReadable())
+	first := sendBatch(state, onePerGroup, disk)
+	second := sendBatch(state, mrlrc.NewShareSet(1, 2), disk)
+	require.True(t, state.IsSynced(first))
+	require.False(t, state.IsSynced(second))
+	state.RecordAcceptance(second, 1, disk, disk, 0)
+	require.True(t, state.IsSynced(second))
+	require.Equal(t, []topology.DiskID{disk, disk, 0}, state.ListSyncAcknowledgements(second)[:3])
+	require.Equal(t, []topology.DiskID{0, disk, disk}, state.ListSyncAcknowledgements(first)[:3])
 }
 
 func TestOutcomeFollowsWriteRuleInAnyOrderOfResponses(t *testing.T) {

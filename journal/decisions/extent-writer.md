@@ -1,0 +1,3 @@
+# The writer of extents
+
+This entry covers the client's side of [extents](new-formats.md#extents).
