@@ -79,7 +79,7 @@ func newDevStartCommand(directory *string) *cobra.Command {
 		Use:   "start [TARGET...]",
 		Short: "Create a cluster, or start its stopped servers (default all)",
 		Long: `On first use, create a cluster with the bucket "genomes" and wait until it accepts writes.
-Later, start the stopped servers among the targets. The flags for size, ports, timing and threshold apply on first use only.`,
+Later, start the stopped servers among the targets. The flags for size, ports and timing apply on first use only.`,
 		RunE: func(command *cobra.Command, targets []string) error {
 			cluster, err := openDevCluster(*directory)
 			if errors.Is(err, fs.ErrNotExist) {
@@ -97,7 +97,6 @@ Later, start the stopped servers among the targets. The flags for size, ports, t
 	flags.IntVar(&options.BasePort, "base-port", devcluster.DefaultBasePort, "first `PORT`; each server takes one, and then each spare")
 	flags.IntVar(&options.MetricsBasePort, "metrics-base-port", 0, "first `PORT` of the servers' metrics endpoints (default none)")
 	base.RegisterTimingFlags(command, &options.Timing)
-	base.RegisterThresholdFlag(command, &options.LocalRepairThreshold)
 	return command
 }
 

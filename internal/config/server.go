@@ -42,8 +42,7 @@ type Server struct {
 	// RepairDSCP marks the packets of connections that carry only repair, so that routers can serve clients first. It is off
 	// by default because a network may drop or starve a class that it does not expect; see journal/decisions/repair-throttle.md.
 	RepairDSCP int `toml:"repair_dscp"`
-	// DirectAggregation selects the direct shape for the global repairs that this server plans. It saves 3 hops per job but
-	// doubles the bytes into the target group, so it suits zones with no bandwidth limit; see journal/decisions/aggregation-shape.md.
+	// DirectAggregation has no effect. It is accepted so that the files of release 0.4.0 stay valid.
 	DirectAggregation bool `toml:"direct_aggregation"`
 
 	// Credentials, if not nil, replaces the credential files. In-process clusters set it.

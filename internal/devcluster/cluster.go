@@ -73,8 +73,6 @@ type Options struct {
 	MetricsBasePort int
 	// Timing overrides DefaultTiming with its non-zero fields.
 	Timing topology.Timing
-	// LocalRepairThreshold is that of the configuration. Zero selects the default.
-	LocalRepairThreshold int
 	// ServerSettings are added to every server.toml.
 	ServerSettings map[string]any
 	// ZoneHosts, if set, holds the host address of each zone's servers; see Cluster.EnterZone.
@@ -138,7 +136,7 @@ func Provision(options Options) (*Cluster, error) {
 	}
 	settings := map[string]any{"pid_file": pidFileName, "network_fault_file": "../../" + faultFileName}
 	maps.Copy(settings, options.ServerSettings)
-	plan := provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings, LocalRepairThreshold: options.LocalRepairThreshold}
+	plan := provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings}
 	issuer, err := provision.InitCluster(cluster.directory, plan, provision.Options{AllowSharedHosts: options.ZoneHosts != nil})
 	if err != nil {
 		return nil, err

@@ -24,8 +24,6 @@ type ClusterPlan struct {
 	Servers []ServerEntry
 	// Timing overrides the defaults with its non-zero fields.
 	Timing topology.Timing
-	// LocalRepairThreshold is that of the configuration. Zero selects the default.
-	LocalRepairThreshold int
 	// ServerSettings go into the server.toml of these servers and of later ones.
 	ServerSettings map[string]any
 }
@@ -53,7 +51,6 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 		isConfigChanged: true,
 	}
 	issuer.config.ClusterID = rand.Text()
-	issuer.config.LocalRepairThreshold = plan.LocalRepairThreshold
 	issuer.SetTiming(plan.Timing)
 	if err := cmp.Or(issuer.config.Validate(), issuer.config.ValidateTrunkLayout(), issuer.checkHosts(servers)); err != nil {
 		return nil, err
@@ -89,13 +86,6 @@ func (i *Issuer) SetTiming(timing topology.Timing) {
 	current.UploadExpiry = cmp.Or(timing.UploadExpiry, current.UploadExpiry)
 	current.SweepInterval = cmp.Or(timing.SweepInterval, current.SweepInterval)
 	current.ScrubInterval = cmp.Or(timing.ScrubInterval, current.ScrubInterval)
-}
-
-// SetLocalRepairThreshold changes the threshold of later local repairs.
-func (i *Issuer) SetLocalRepairThreshold(threshold int) error {
-	next := i.editConfig()
-	next.LocalRepairThreshold = threshold
-	return next.Validate()
 }
 
 // AddGroups adds the complete groups in entries, and their spares. The number of a removed group can

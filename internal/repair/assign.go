@@ -1,11 +1,24 @@
 package repair
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+)
+
+const (
+	// efficientJobBytes is the size of a job, per share index, above which its messages cost no fewer cycles per byte.
+	efficientJobBytes = 4 << 20
+	// maxMemoryPerJobByte exceeds what a participant reserves at one lane and a threshold of 12.
+	maxMemoryPerJobByte = 128
+	// checkSizeFactor enlarges a check, which has about 4,000 messages at any size and holds only the ranges in memory.
+	checkSizeFactor = 8
+	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
+	messageCostBytes = 23 << 10
 )
 
 // RoleOptions describes the servers among which AssignRoles chooses. The zero value allows all of them.
@@ -14,11 +27,11 @@ type RoleOptions struct {
 	IsUp func(topology.ServerID) bool
 	// Suspects get a role only if there is no plan without them.
 	Suspects []topology.ServerID
-	// Voters are the last choice for a role, because every read waits for them.
+	// Voters are the last choice as dealers and collectors, because every read waits for them.
 	Voters []topology.ServerID
-	// Ordinal selects the dealers. It should be the same for all jobs of a placement, so that they reuse connections.
+	// Ordinal selects the dealers and collectors. It should be the same for all jobs of a placement, so that they reuse connections.
 	Ordinal int
-	// Rotation should count those jobs. It spreads the roles that need no new connection.
+	// Rotation should count those jobs. It spreads the roles that need few new connections.
 	Rotation int
 	// Variation, unless it is 0, seeds a random choice of all roles.
 	Variation uint64
@@ -28,39 +41,148 @@ type RoleOptions struct {
 	OmitsRelays bool
 }
 
-func (o *RoleOptions) isUp(server topology.ServerID) bool { return o.IsUp == nil || o.IsUp(server) }
+// GetJobBytes returns the bytes per share index at which a job is efficient, and fits in memoryLimit with any number of lanes.
+func GetJobBytes(config *topology.Config, plan *Plan, memoryLimit int) int {
+	jobBytes := min(efficientJobBytes, memoryLimit/maxMemoryPerJobByte)
+	switch {
+	case !config.HasCatalogFormat5():
+		return min(legacyJobBytes, jobBytes)
+	case len(plan.Targets) == 0:
+		return checkSizeFactor * jobBytes
+	default:
+		return jobBytes
+	}
+}
 
-// AssignRoles sets the dealers, processing nodes and relays of a plan that NewJob has returned.
+// roleAssigner chooses the roles of one plan among the servers that satisfy isAllowed.
+type roleAssigner struct {
+	RoleOptions
+	config    *topology.Config
+	plan      *Plan
+	isAllowed func(topology.ServerID) bool
+	// random is nil while the choice should be that of the previous jobs.
+	random *rand.Rand
+}
+
+// AssignRoles sets the dealers, processing nodes, collectors and relays of a plan that NewJob has returned.
 func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
-	if p.IsLocal() {
-		p.Threshold = config.GetLocalRepairThreshold()
-		return nil
-	}
-	padCount := 1
-	if len(p.Targets) > 0 {
-		p.Processors, p.IsForwarded, padCount = SelectProcessors(p.Helpers, options.Rotation), true, 12
-	}
-	isTrusted := func(server topology.ServerID) bool {
-		return options.isUp(server) && !slices.Contains(options.Suspects, server)
-	}
+	isUp := func(server topology.ServerID) bool { return options.IsUp == nil || options.IsUp(server) }
+	isTrusted := func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(options.Suspects, server) }
+	p.Dealers, p.Processors, p.Collectors, p.Relays = nil, nil, nil, nil
 	if !options.OmitsRelays && options.MismatchCount == 0 {
 		p.AddRelays(config, isTrusted)
 	}
-	if p.DataBytes == 0 {
-		return nil
+	r := &roleAssigner{RoleOptions: options, config: config, plan: p}
+	if options.Variation != 0 || r.countHalvings() > 0 {
+		r.random = rand.New(rand.NewPCG(options.Variation, uint64(options.FailureCount)<<32^uint64(options.Ordinal)))
 	}
-	servers := config.ListServers()
-	rand.New(rand.NewPCG(options.Variation, uint64(options.Ordinal))).Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
-	for _, isAllowed := range []func(topology.ServerID) bool{isTrusted, options.isUp} {
-		candidates := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return !isAllowed(server) })
-		if p.Dealers = SelectDealers(config, p, candidates, padCount); p.Dealers != nil {
+	assign := r.assignGlobalRoles
+	if p.IsLocal() {
+		assign = r.assignLocalRoles
+	}
+	// A member has answered a probe, and the job needs it anyway.
+	members := p.ListMembers()
+	isReachable := func(server topology.ServerID) bool { return isUp(server) || slices.Contains(members, server) }
+	for _, r.isAllowed = range []func(topology.ServerID) bool{isTrusted, isReachable} {
+		if assign() {
 			return nil
 		}
 	}
 	return errcode.New(errcode.Unavailable, "the servers that are up are too few, or in too few groups, to deal secret pads")
 }
 
-// GetJobBytes returns the bytes per share index at which a job with the roles of plan is efficient, and fits in memoryLimit.
-func GetJobBytes(_ *topology.Config, _ *Plan, memoryLimit int) int {
-	return min(MaxJobBytes, memoryLimit/128)
+// countHalvings returns how often the number of lanes is halved. With all lanes, every server of a helping group is a processing
+// node, and one that lies need not be named. The first other failure is most likely a crash, whose server Suspects names.
+func (r *roleAssigner) countHalvings() int { return max(r.MismatchCount, r.FailureCount-1) }
+
+// getMaxLaneCount minimizes a helper's cost of dealers * DataBytes / lanes + lanes * messageCostBytes, and then applies countHalvings.
+func (r *roleAssigner) getMaxLaneCount() int {
+	if len(r.plan.Targets) == 0 {
+		return 1
+	}
+	laneCount := int(math.Round(math.Sqrt(float64(r.config.RandomCount*r.plan.DataBytes) / messageCostBytes)))
+	return max(1, min(laneCount, r.config.Shape.GroupSize)>>r.countHalvings())
+}
+
+// listAllowedServers returns those of group, starting at the slot firstSlot modulo the group size, or in a random order.
+func (r *roleAssigner) listAllowedServers(group topology.GroupID, firstSlot int) []topology.ServerID {
+	servers := rotateOrShuffle(r.config.ListGroupServers(group), firstSlot, r.random)
+	return slices.DeleteFunc(servers, func(server topology.ServerID) bool { return !r.isAllowed(server) })
+}
+
+// listCandidates is listAllowedServers for dealers and collectors. The placements of one target group start at different slots.
+func (r *roleAssigner) listCandidates(group topology.GroupID) []topology.ServerID {
+	servers := r.listAllowedServers(group, 2*r.Ordinal+int(r.plan.ListMembers()[0].Group))
+	sortLast(servers, func(server topology.ServerID) bool { return slices.Contains(r.Voters, server) })
+	return servers
+}
+
+func rotateOrShuffle[T any](values []T, first int, random *rand.Rand) []T {
+	if random == nil {
+		return slices.Concat(values[first%len(values):], values[:first%len(values)])
+	}
+	random.Shuffle(len(values), func(a, b int) { values[a], values[b] = values[b], values[a] })
+	return values
+}
+
+// sortLast moves the values that satisfy isLast to the end, and keeps the order otherwise.
+func sortLast[T any](values []T, isLast func(T) bool) {
+	ranks := map[bool]int{true: 1}
+	slices.SortStableFunc(values, func(a, b T) int { return cmp.Compare(ranks[isLast(a)], ranks[isLast(b)]) })
+}
+
+// assignLocalRoles reports whether the group has enough allowed servers. Each dealer in another group frees a member for a lane.
+func (r *roleAssigner) assignLocalRoles() bool {
+	plan := r.plan
+	if len(plan.Targets) == 0 {
+		return false
+	}
+	inside, dealerCount := r.listAllowedServers(plan.Targets[0].Group, r.Rotation), r.config.RandomCount
+	if plan.DataBytes == 0 {
+		dealerCount = 0
+	}
+	laneCount, outside := r.getMaxLaneCount(), r.listOutsideDealers()
+	outside = outside[:min(len(outside), dealerCount, max(0, laneCount+dealerCount-len(inside)))]
+	if laneCount = min(laneCount, len(inside)+len(outside)-dealerCount); laneCount < 1 {
+		return false
+	}
+	plan.Processors, plan.Dealers = inside[:laneCount:laneCount], slices.Concat(outside, inside[laneCount:])[:dealerCount]
+	return true
+}
+
+// listOutsideDealers returns the possible dealers of a local job in the zone's other groups, with the trunk guarantee one of each.
+// It returns none after a mismatch, which such a dealer could have caused, and none if several groups have failed.
+func (r *roleAssigner) listOutsideDealers() []topology.ServerID {
+	own := r.config.FindGroup(r.plan.Targets[0].Group)
+	suspectGroups, suspectCount := listGroups(r.Suspects), 0
+	var candidates [][]topology.ServerID
+	for _, group := range r.config.ListZoneGroups(own.Zone) {
+		switch servers := r.listCandidates(group); {
+		case group == own.ID:
+		case slices.Contains(suspectGroups, group):
+			suspectCount++
+		case r.config.TrunkGuarantee:
+			candidates = append(candidates, servers[:min(1, len(servers))])
+		default:
+			candidates = append(candidates, servers)
+		}
+	}
+	// Before the upgrade has ended, another group may run the previous release.
+	if r.countHalvings() > 0 || suspectCount > 1 || !r.config.HasCatalogFormat5() {
+		return nil
+	}
+	return interleave(candidates)
+}
+
+// interleave returns the first element of each list, then the second of each, and so on.
+func interleave(lists [][]topology.ServerID) (servers []topology.ServerID) {
+	for position, previousCount := 0, -1; len(servers) > previousCount; position++ {
+		previousCount = len(servers)
+		for _, list := range lists {
+			if position < len(list) {
+				servers = append(servers, list[position])
+			}
+		}
+	}
+	return servers
 }

@@ -26,15 +26,13 @@ type attempt struct {
 	shareIndex        int
 
 	// isHelper implies isHolder. isVerifier is set for each of plan.verifiers.
-	isDealer, isRelay, isHolder, isHelper, isTarget, isVerifier bool
-	// processorPosition is the position of this server in plan.Processors, or -1.
-	processorPosition int
+	isProcessor, isHolder, isHelper, isTarget, isVerifier bool
+	// participants is the result of Plan.ListParticipants.
+	participants []topology.ServerID
 
 	pacer         *pacer
 	inboxes       [kindCount]*inbox
 	reservedBytes int
-	// layout is nil unless the job is local.
-	layout *laneLayout
 
 	nonce     Nonce
 	runFilter runFilter
@@ -75,33 +73,25 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 	a := &attempt{
 		participant: participant, id: plan.ComputeID(), plan: plan, items: job.Items, descriptors: job.Descriptors,
 		self: self.Server, coordinator: coordinator, shareIndex: config.Shape.GetIndex(self.Zone, int(self.Server.Slot)),
-		isDealer:          slices.Contains(plan.Dealers, self.Server),
-		isRelay:           slices.Contains(plan.Relays, self.Server),
-		isHolder:          slices.Contains(plan.holders, self.Server),
-		isVerifier:        slices.Contains(plan.verifiers, self.Server),
-		isHelper:          slices.Contains(plan.Helpers, self.Server),
-		isTarget:          slices.Contains(plan.Targets, self.Server),
-		pacer:             participant.newPacer(job.Priority),
-		processorPosition: slices.Index(plan.Processors, self.Server),
+		participants: plan.ListParticipants(),
+		isProcessor:  slices.Contains(plan.Processors, self.Server),
+		isHolder:     slices.Contains(plan.holders, self.Server),
+		isVerifier:   slices.Contains(plan.verifiers, self.Server),
+		isHelper:     slices.Contains(plan.Helpers, self.Server),
+		isTarget:     slices.Contains(plan.Targets, self.Server),
+		pacer:        participant.newPacer(job.Priority),
 	}
 	if err := a.validateRoles(job); err != nil {
 		return nil, err
 	}
 	rand.Read(a.nonce[:])
-	if plan.isLocal {
-		a.createLocalInboxes()
-	} else {
-		a.createInboxes()
-	}
-	for _, inbox := range a.inboxes {
-		a.reservedBytes += inbox.getCapacityBytes()
-	}
+	a.createInboxes()
 	return a, nil
 }
 
 func (a *attempt) validateRoles(job *Job) error {
 	if !a.isHolder && !a.isTarget {
-		if !a.isDealer && !a.isRelay {
+		if !a.isParticipant(a.self) {
 			return newPlanError("%s has no role", a.self)
 		}
 		return nil
@@ -113,6 +103,11 @@ func (a *attempt) validateRoles(job *Job) error {
 		return validateDescriptors(job)
 	}
 	return a.checkStoredShares()
+}
+
+func (a *attempt) isParticipant(server topology.ServerID) bool {
+	_, isFound := slices.BinarySearchFunc(a.participants, server, topology.ServerID.Compare)
+	return isFound
 }
 
 func (a *attempt) getJobBytes() int { return a.plan.KeyBytes + a.plan.DataBytes }
@@ -171,12 +166,12 @@ type role struct {
 }
 
 func (a *attempt) listRoles() []role {
-	if a.plan.isLocal {
-		return []role{{a.isHelper, a.splitShares}, {true, a.addValues}, {a.isTarget, a.combineSums}}
-	}
+	plan := a.plan
+	hasRole := func(servers []topology.ServerID) bool { return slices.Contains(servers, a.self) }
 	return []role{
-		{a.isDealer, a.dealDataWords}, {slices.Contains(a.plan.keyDealers, a.self), a.dealKeyWords}, {a.isRelay, a.relayKeySums},
-		{a.isHolder, a.contributeShares}, {a.processorPosition >= 0, a.aggregateShares}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
+		{hasRole(plan.Dealers) || hasRole(plan.maskDealers), a.dealDataWords}, {hasRole(plan.keyDealers), a.dealKeyWords}, {hasRole(plan.Relays), a.relayKeySums},
+		{a.isHolder, a.contributeShares}, {a.isProcessor && !plan.isLegacy, a.processLane}, {a.isProcessor && plan.isLegacy, a.processAllLanes},
+		{hasRole(plan.Collectors), a.collectLane}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
 	}
 }
 
@@ -186,9 +181,5 @@ func (a *attempt) eraseSecrets() {
 		inbox.erase()
 	}
 	clear(a.masks[:])
-	if a.isTarget {
-		// Until the masked values arrive, this is the pad.
-		clear(a.ranges.GetBytes())
-	}
 	a.ranges.Release()
 }

@@ -4,6 +4,7 @@ package repair_test
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -23,28 +25,26 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkJob reports the CPU time of all participants per GB that a data job rebuilds or, in a scrub, reads. Connections are
+// BenchmarkJob reports the CPU time of all participants per GB that a job rebuilds or, in a scrub, reads. Connections are
 // open, and the targets hold their shares already, so it excludes handshakes and the targets' writes.
 func BenchmarkJob(b *testing.B) {
-	for _, name := range []string{"group", "scrub", "local-12", "local-6"} {
-		config := identitytest.NewConfig(5)
-		if name == "local-6" {
-			config.TrunkGuarantee, config.LocalRepairThreshold = true, 6
-		}
-		plan, shareCount := newLocalPlan(config), 1
-		switch name {
-		case "group":
-			plan, shareCount = newCheckedPlan(config), config.Shape.GroupSize
-			plan.IsForwarded, plan.Dealers = true, config.ListServers()[20:55]
-		case "scrub":
-			plan, shareCount = newScrubPlan(config), config.CountShares()
-			plan.Dealers = plan.Dealers[:config.RandomCount+1]
-		}
-		for _, jobBytes := range []int{128 << 10, 1 << 20, 2 << 20, 4 << 20} {
-			b.Run(fmt.Sprintf("%s/%dKiB", name, jobBytes>>10), func(b *testing.B) {
-				fleet := repairtest.NewFleet(b, config, repairtest.Options{})
+	for _, name := range []string{"group", "scrub", "server"} {
+		for _, size := range [][2]int{{5, 4 << 20}, {40, 128 << 10}, {40, 1 << 20}, {40, 2 << 20}, {40, 4 << 20}, {40, 8<<20 - segment.BlockSize}} {
+			config, jobBytes := identitytest.NewConfig(size[0]), size[1]
+			plan, shareCount := newLocalPlan(config), 1
+			switch name {
+			case "group":
+				plan, shareCount = newCheckedPlan(config), config.Shape.GroupSize
+			case "scrub":
+				plan, shareCount = newScrubPlan(config), config.CountShares()
+			}
+			b.Run(fmt.Sprintf("%s/%dgroups/%dKiB", name, size[0], jobBytes>>10), func(b *testing.B) {
+				plan.KeyBytes, plan.DataBytes = segment.KeyBlockSize, jobBytes
+				require.NoError(b, plan.AssignRoles(config, repair.RoleOptions{}))
+				isParticipant := func(server topology.ServerID) bool { return slices.Contains(plan.ListParticipants(), server) }
+				fleet := repairtest.NewFleet(b, config, repairtest.Options{IsRunning: isParticipant})
 				written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+jobBytes, plan.ListMembers())
-				items := []repair.Item{{ID: written.ID, ShareLength: written.GetShareLength(), Offset: segment.KeyBlockSize, Length: int64(jobBytes)}}
+				items := []repair.Item{{ID: written.ID, ShareLength: written.GetShareLength(), Length: written.GetShareLength()}}
 				const concurrentJobCount = 2
 				runJobs := func() {
 					var jobs errgroup.Group

@@ -40,8 +40,8 @@ func newCheckedPlan(config *topology.Config) repair.Plan {
 // newScrubPlan checks groups 0 to 4.
 func newScrubPlan(config *topology.Config, verifiers ...topology.ServerID) repair.Plan {
 	plan := newCheckedPlan(config)
-	plan.Witnesses, plan.Targets, plan.Processors, plan.Verifiers = append(plan.Witnesses, plan.Targets...), nil, nil, verifiers
-	return plan
+	plan.Witnesses, plan.Targets, plan.Verifiers = append(plan.Witnesses, plan.Targets...), nil, verifiers
+	return assignRoles(config, plan)
 }
 
 func writeToHolders(fleet *repairtest.Fleet, plan repair.Plan) *repairtest.Segment {
@@ -123,7 +123,7 @@ func testCheckRejectsAndLocatesLies(t *testing.T) {
 	}{
 		{"dealer", repairtest.WrongPads, plan.Dealers[0], nil, nil},
 		{"helper", repairtest.WrongBlindedShares, helper, nil, []topology.ServerID{helper}},
-		{"processing node", repairtest.WrongSums, plan.Processors[1], nil, nil},
+		{"collector", repairtest.WrongSums, plan.Collectors[2], nil, nil},
 		{"holder", repairtest.WrongProjections, witness, []topology.ServerID{witness}, nil},
 		{"equivocating holder", repairtest.Equivocation, witness, []topology.ServerID{witness}, nil},
 	} {
@@ -135,6 +135,20 @@ func testCheckRejectsAndLocatesLies(t *testing.T) {
 		mismatch := requireMismatch(t, runJob(t, fleet, job))
 		requireNothingStored(t, fleet, job)
 		require.Equal(t, repair.MismatchError{Rejecters: plan.Targets, WrongHolders: test.holders, WrongHelpers: test.helpers}, *mismatch, test.name)
+	}
+}
+
+// The lie is in the masked value of the first target, from which the collector also computes that of the last.
+func TestLyingProcessorFailsTargetsOfItsChoice(t *testing.T) {
+	liars := &repairtest.Liars{}
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{Tap: liars.ChangeMessage})
+	plan := newCheckedPlan(fleet.Config)
+	liars.AddLiar(plan.Processors[0], repairtest.WrongSums)
+	written, rejecters := writeToHolders(fleet, plan), []topology.ServerID{plan.Targets[0], plan.Targets[4]}
+	require.Equal(t, repair.MismatchError{Rejecters: rejecters}, *requireMismatch(t, runJob(t, fleet, newWholeShareJob(plan, written))))
+	require.NoError(t, fleet.CheckShares(plan.Targets[1:4], written))
+	for _, rejecter := range rejecters {
+		require.Zero(t, fleet.Nodes[rejecter].Store.GetUsage().ShareCount)
 	}
 }
 

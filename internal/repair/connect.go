@@ -24,7 +24,7 @@ const lostGroupMargin = 2
 
 var errStragglersRemain = errors.New("only stragglers are still connecting")
 
-// OpenConnections makes the participants of plan connect to the servers to which they deal or send projections, as their
+// OpenConnections makes the participants of plan connect to the servers to which they send symbols, as their
 // throttles allow. It ignores failures: a job dials whatever is still missing, and reports whom it cannot reach.
 func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	ctx, cancel := context.WithTimeout(ctx, MaxJobDuration)
@@ -41,7 +41,7 @@ func (c Coordinator) OpenConnections(ctx context.Context, plan *Plan) {
 	})
 }
 
-// listPeers returns the servers to which server deals, relays or sends projections, each once.
+// listPeers returns the servers to which server sends symbols, each once.
 func (p *validPlan) listPeers(server topology.ServerID) (peers []topology.ServerID) {
 	switch {
 	case slices.Contains(p.maskDealers, server):
@@ -50,8 +50,17 @@ func (p *validPlan) listPeers(server topology.ServerID) (peers []topology.Server
 		peers = p.receivers
 	}
 	if slices.Contains(p.keyDealers, server) {
-		_, maskReceivers := p.listKeyReceivers(server)
-		peers = slices.Concat(peers, maskReceivers)
+		padReceivers, maskReceivers := p.listKeyReceivers(server)
+		peers = slices.Concat(peers, padReceivers, maskReceivers)
+	}
+	if slices.Contains(p.Helpers, server) {
+		peers = slices.Concat(peers, listGroupMembers(p.Processors, server.Group))
+	}
+	if lane := p.getProcessorLane(server); lane >= 0 && len(p.Collectors) > 0 {
+		peers = slices.Concat(peers, p.Collectors[lane:][:1])
+	}
+	if slices.Contains(p.listLaneSenders(), server) {
+		peers = slices.Concat(peers, p.targets)
 	}
 	peers = slices.Concat(peers, p.listRelayedMembers(server))
 	if slices.Contains(p.holders, server) {

@@ -17,16 +17,19 @@ type words [][]byte
 // drawFunc fills the symbols at indexes with words of C(k).
 type drawFunc func(symbols words, indexes mrlrc.ShareSet) error
 
-// dealDataWords deals uniformly random words of C(k).
+// dealDataWords deals uniformly random words of C(k): a dealer's for the pads, and a mask dealer's for the mask.
 func (a *attempt) dealDataWords(ctx context.Context) error {
-	var maskReceivers []topology.ServerID
+	var padReceivers, maskReceivers []topology.ServerID
+	if slices.Contains(a.plan.Dealers, a.self) {
+		padReceivers = a.plan.receivers
+	}
 	if slices.Contains(a.plan.maskDealers, a.self) {
 		maskReceivers = a.plan.members
 	}
 	draw := func(symbols words, indexes mrlrc.ShareSet) error {
 		return a.plan.code.NewSampler(indexes).Sample(symbols.selectIndexes(indexes), a.participant.options.Entropy)
 	}
-	return a.dealWords(ctx, KindDataPad, a.plan.dealtBytes, a.plan.receivers, maskReceivers, draw)
+	return a.dealWords(ctx, KindDataPad, a.plan.laneBytes, padReceivers, maskReceivers, draw)
 }
 
 // dealKeyWords deals words of C(k) that are uniformly random at the helper of this server's index and those before it in
@@ -109,32 +112,4 @@ func (w words) selectIndexes(indexes mrlrc.ShareSet) (selected [][]byte) {
 		selected = append(selected, w[index])
 	}
 	return selected
-}
-
-// extractPad returns this server's symbols of the job's pads: key blocks first, then data blocks.
-//
-// The key pad is the sum of the key dealers' words. The data pads are the extractor's outputs, which the exposed dealers do not determine.
-func (a *attempt) extractPad(ctx context.Context) (*buffer.Buffer, error) {
-	plan := a.plan
-	keySum, err := a.inboxes[KindKeyPad].wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	dataWords, err := a.inboxes[KindDataPad].wait(ctx)
-	if err != nil {
-		return nil, err
-	}
-	pad := buffer.Get(plan.KeyBytes + plan.padCount*plan.dealtBytes)
-	if plan.KeyBytes > 0 {
-		copy(pad.Bytes, keySum[0])
-	}
-	if plan.DataBytes > 0 {
-		extractor := mrlrc.NewExtractor(len(plan.Dealers), len(plan.Dealers)-plan.padCount)
-		extractor.Apply(splitBytes(pad.Bytes[plan.KeyBytes:], plan.padCount, plan.dealtBytes), dataWords)
-	}
-	a.inboxes[KindKeyPad].erase()
-	a.inboxes[KindDataPad].erase()
-	clear(pad.Bytes[a.getJobBytes():])
-	pad.Bytes = pad.Bytes[:a.getJobBytes()]
-	return pad, nil
 }

@@ -1,76 +1,53 @@
 package repair
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// DealerRule decides which servers may deal for the members of a global job, and how many pads they yield.
-type DealerRule struct {
+// exposure counts the words that the adversary can observe of some handlers, which are dealers and collectors. A handler
+// exchanges its word only with the groups that have members.
+type exposure struct {
 	randomCount int
 	// trunkCount is the number of trunks that the adversary may observe, each in place of one server.
-	trunkCount     int
-	receiverGroups map[topology.GroupID]bool
-	dealers        map[topology.ServerID]bool
-	dealerCounts   map[topology.GroupID]int
+	trunkCount    int
+	memberGroups  []topology.GroupID
+	handlerCounts map[topology.GroupID]int
 }
 
-// NewDealerRule returns the rule for the members of plan, with no dealer admitted yet.
-func NewDealerRule(config *topology.Config, plan *Plan) *DealerRule {
-	rule := &DealerRule{
-		randomCount: config.RandomCount, receiverGroups: map[topology.GroupID]bool{},
-		dealers: map[topology.ServerID]bool{}, dealerCounts: map[topology.GroupID]int{},
-	}
-	for _, server := range plan.ListMembers() {
-		rule.receiverGroups[server.Group] = true
-	}
+func newExposure(config *topology.Config, plan *Plan) *exposure {
+	e := &exposure{randomCount: config.RandomCount, memberGroups: listGroups(plan.ListMembers()), handlerCounts: map[topology.GroupID]int{}}
 	if config.TrunkGuarantee {
-		rule.trunkCount = config.GetTrunkCount()
+		e.trunkCount = config.GetTrunkCount()
 	}
-	return rule
+	return e
 }
 
-// Admit adds dealer if the rule allows it and no trunk then exposes two dealers, and reports whether it did.
-// With such dealers the threshold is the configuration's RandomCount.
-func (r *DealerRule) Admit(dealer topology.ServerID) bool {
-	isSharingTrunk := r.trunkCount > 0 && (r.receiverGroups[dealer.Group] || r.dealerCounts[dealer.Group] > 0)
-	return !isSharingTrunk && r.addDealer(dealer)
-}
+func (e *exposure) addHandler(server topology.ServerID) { e.handlerCounts[server.Group]++ }
 
-// addDealer adds dealer unless it is repeated.
-func (r *DealerRule) addDealer(dealer topology.ServerID) bool {
-	if r.dealers[dealer] {
-		return false
-	}
-	r.dealers[dealer] = true
-	r.dealerCounts[dealer.Group]++
-	return true
-}
-
-// getThreshold returns an upper bound on the number of dealers whose words the adversary observes. A server exposes
-// one dealer. A trunk exposes the dealers at each end whose other end has a receiver: those of one group without
-// receivers, or those of two groups with receivers. See "Trunks" in docs/secrecy.md.
-func (r *DealerRule) getThreshold() int {
-	var trunkExposures, receiverGroupCounts []int
-	for group, count := range r.dealerCounts {
-		if r.receiverGroups[group] {
-			receiverGroupCounts = append(receiverGroupCounts, count)
+// getThreshold returns an upper bound on the number of words that the adversary observes. A server exposes one. A trunk exposes
+// the handlers at each end whose other end has a member: those of one group without members, or those of two groups with
+// members. See "Trunks" in docs/secrecy.md.
+func (e *exposure) getThreshold() int {
+	var trunkExposures, memberGroupCounts []int
+	for group, count := range e.handlerCounts {
+		if slices.Contains(e.memberGroups, group) {
+			memberGroupCounts = append(memberGroupCounts, count)
 		} else {
 			trunkExposures = append(trunkExposures, count)
 		}
 	}
-	for pair := range slices.Chunk(sortDescending(receiverGroupCounts), 2) {
-		exposure := 0
+	for pair := range slices.Chunk(sortDescending(memberGroupCounts), 2) {
+		wordCount := 0
 		for _, count := range pair {
-			exposure += count
+			wordCount += count
 		}
-		trunkExposures = append(trunkExposures, exposure)
+		trunkExposures = append(trunkExposures, wordCount)
 	}
-	threshold := r.randomCount
-	for _, exposure := range sortDescending(trunkExposures)[:min(r.trunkCount, len(trunkExposures))] {
-		threshold += exposure - 1
+	threshold := e.randomCount
+	for _, wordCount := range sortDescending(trunkExposures)[:min(e.trunkCount, len(trunkExposures))] {
+		threshold += wordCount - 1
 	}
 	return threshold
 }
@@ -81,71 +58,47 @@ func sortDescending(values []int) []int {
 	return values
 }
 
-// getPadCount returns the number of pads that one symbol from every dealer yields. A valid plan has at least one.
-func (r *DealerRule) getPadCount() int { return len(r.dealers) - r.getThreshold() }
-
-// GetPadCount returns the number of pads that one symbol from every dealer of plan yields, or an error if the dealers
-// break a rule of the secrecy proof.
-func GetPadCount(config *topology.Config, plan *Plan) (int, error) {
-	if len(plan.Dealers) <= config.RandomCount || len(plan.Dealers) > MaxDealerCount {
-		return 0, newPlanError("%d dealers; expected %d to %d", len(plan.Dealers), config.RandomCount+1, MaxDealerCount)
+// GetThreshold returns the most words that the adversary observes, if each of handlers exchanges one with the members of plan.
+// It is the configuration's RandomCount unless a trunk exposes several.
+func GetThreshold(config *topology.Config, plan *Plan, handlers []topology.ServerID) int {
+	e := newExposure(config, plan)
+	for _, handler := range handlers {
+		e.addHandler(handler)
 	}
-	rule := NewDealerRule(config, plan)
-	for _, dealer := range plan.Dealers {
-		if _, exists := config.GetShareIndex(dealer); !exists {
-			return 0, newPlanError("dealer %s is not in configuration %d", dealer, config.Serial)
-		}
-		if !rule.addDealer(dealer) {
-			return 0, newPlanError("dealer %s is repeated", dealer)
-		}
-	}
-	if rule.getPadCount() < 1 {
-		return 0, newPlanError("%d servers and %d trunks can expose all %d dealers, which are in the groups %v", rule.randomCount-rule.trunkCount,
-			rule.trunkCount, len(plan.Dealers), slices.Sorted(maps.Keys(rule.dealerCounts)))
-	}
-	return rule.getPadCount(), nil
+	return e.getThreshold()
 }
 
-// listMaskDealers returns the fewest first dealers of a valid plan of which the adversary cannot observe all. Their sum is a mask.
-func listMaskDealers(config *topology.Config, plan *Plan) []topology.ServerID {
-	rule := NewDealerRule(config, plan)
-	for position, dealer := range plan.Dealers {
-		if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 {
-			return plan.Dealers[:position+1]
+// validateServers checks the numbers and the names of the servers that need no share.
+func (p *validPlan) validateServers() error {
+	if len(p.Dealers) > MaxDealerCount || len(p.Dealers) > 0 && p.DataBytes == 0 {
+		return newPlanError("%d dealers for %d data bytes; the limit is %d, and 0 for key blocks alone", len(p.Dealers), p.DataBytes, MaxDealerCount)
+	}
+	for position, dealer := range p.Dealers {
+		if slices.Contains(p.Dealers[:position], dealer) {
+			return newPlanError("dealer %s is repeated", dealer)
 		}
 	}
-	return plan.Dealers
+	for _, server := range slices.Concat(p.Dealers, p.Processors, p.Collectors) {
+		if _, exists := p.config.GetShareIndex(server); !exists {
+			return newPlanError("dealer, processing node or collector %s is not in configuration %d", server, p.config.Serial)
+		}
+	}
+	return nil
 }
 
-// SelectDealers returns dealers for the members of plan that yield about padCount pads, or as many as
-// candidates allow. It prefers the earlier candidates, and returns nil if they yield no pad.
-func SelectDealers(config *topology.Config, plan *Plan, candidates []topology.ServerID, padCount int) []topology.ServerID {
-	rule := NewDealerRule(config, plan)
-	var dealers []topology.ServerID
-	for _, candidate := range candidates {
-		if len(dealers) < config.RandomCount+padCount && rule.Admit(candidate) {
-			dealers = append(dealers, candidate)
-		}
-	}
-	if len(dealers) > config.RandomCount {
-		return dealers
-	}
-	// Too few groups are up for one dealer each. The trunks get equal exposures, which rise until enough dealers
-	// remain behind the trunks that the adversary cannot observe. Further pads would cost more connections than they save bytes.
-	padCount = min(padCount, rule.trunkCount+1)
-	for exposure := 2; exposure <= config.Shape.GroupSize && rule.getPadCount() < padCount; exposure++ {
-		for _, candidate := range candidates {
-			limit := exposure
-			if rule.receiverGroups[candidate.Group] {
-				limit /= 2
-			}
-			if len(dealers) < MaxDealerCount && rule.dealerCounts[candidate.Group] < limit && rule.addDealer(candidate) {
-				dealers = append(dealers, candidate)
-			}
-		}
-	}
-	if rule.getPadCount() < 1 {
+// resolveMaskDealers selects the fewest first dealers and collectors of which the adversary cannot observe all. Each deals a
+// fresh word, and the sum of those is the mask of the check.
+func (p *validPlan) resolveMaskDealers() error {
+	if p.isLocal || p.DataBytes == 0 {
 		return nil
 	}
-	return dealers
+	e, handlers := newExposure(p.config, p.Plan), slices.Concat(p.Dealers, p.Collectors)
+	for position, handler := range handlers {
+		if e.addHandler(handler); position >= p.config.RandomCount && position >= e.getThreshold() {
+			p.maskDealers = handlers[:position+1]
+			return nil
+		}
+	}
+	return newPlanError("%d servers and %d trunks can expose all %d dealers, which are in the groups %v",
+		e.randomCount-e.trunkCount, e.trunkCount, len(handlers), listGroups(handlers))
 }

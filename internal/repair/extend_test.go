@@ -83,7 +83,7 @@ func TestWithheldReplyTimesOut(t *testing.T) {
 	clustertest.RunBubble(t, func(t *testing.T) {
 		const delay = 4 * repair.MaxJobDuration
 		duration, err := runJobWithDealer(t, func(options *repair.Options) { options.Throttle = stalledSendThrottle(delay) })
-		require.ErrorContains(t, err, "g19s00")
+		require.ErrorContains(t, err, newGlobalPlan(repairtest.NewSmallConfig(20)).Dealers[0].String())
 		require.Less(t, duration, 3*repair.MaxJobDuration)
 	})
 }

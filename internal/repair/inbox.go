@@ -10,13 +10,12 @@ import (
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 // mailboxKey identifies the one message that a mailbox accepts. sender comes from the certificate.
 type mailboxKey struct {
 	sender topology.ServerID
-	// position is the target's position for KindPartialSum, and otherwise 0.
+	// position is Delivery.Position.
 	position int
 }
 
@@ -26,58 +25,65 @@ type mailbox struct {
 	position, receivedBytes int
 }
 
-// inbox collects a job's messages of one kind: exactly one of messageBytes bytes for each key.
-type inbox struct {
+// mailboxList describes the messages of one kind that a server expects.
+type mailboxList struct {
+	senders      []topology.ServerID
 	messageBytes int
+	// firstExtraBytes lengthens the first sender's message.
+	firstExtraBytes int
+	// countPerSender, if it is not 0, is the number of each sender's messages.
+	countPerSender int
 	// isSummed makes the inbox add each fragment to one sum as it arrives, and keep only that sum.
 	isSummed bool
+}
+
+func (l *mailboxList) getMessageCount() int { return len(l.senders) * max(1, l.countPerSender) }
+
+// getCapacityBytes counts every mailbox also for a sum, because the transport may be receiving all messages at once.
+func (l *mailboxList) getCapacityBytes() int {
+	return l.getMessageCount()*l.messageBytes + l.firstExtraBytes
+}
+
+// getSymbolBytes returns the length of the message at position, without a mask.
+func (l *mailboxList) getSymbolBytes(position int) int {
+	if position == 0 {
+		return l.messageBytes + l.firstExtraBytes
+	}
+	return l.messageBytes
+}
+
+// inbox collects a job's messages of one kind: exactly one of the expected length for each key.
+type inbox struct {
+	mailboxList
 	// The message of each of maskSenders ends in maskBytes more bytes, which go to masks.
 	maskSenders []topology.ServerID
 	masks       *inbox
 	// complete is closed once every mailbox is filled.
 	complete chan struct{}
-	// arrival receives a signal after each message.
-	arrival chan struct{}
 
 	mutex sync.Mutex
-	// incomplete holds the mailboxes that still lack bytes, and isFilled marks the positions of the others.
+	// incomplete holds the mailboxes that still lack bytes.
 	incomplete map[mailboxKey]mailbox
-	isFilled   []bool
 	// bodies holds the message at each position, or the sum at position 0.
 	bodies []*buffer.Buffer
 }
 
-// newInbox returns an inbox with positionCount mailboxes for each of senders.
-func newInbox(senders []topology.ServerID, positionCount, messageBytes int) *inbox {
-	b := &inbox{messageBytes: messageBytes, complete: make(chan struct{}), arrival: make(chan struct{}, 1)}
-	b.incomplete = make(map[mailboxKey]mailbox, len(senders)*positionCount)
-	for _, sender := range senders {
-		for position := range positionCount {
+func newInbox(list mailboxList) *inbox {
+	b := &inbox{mailboxList: list, complete: make(chan struct{})}
+	if len(list.senders) == 0 {
+		close(b.complete)
+		return b
+	}
+	b.incomplete, b.bodies = make(map[mailboxKey]mailbox, list.getMessageCount()), make([]*buffer.Buffer, list.getMessageCount())
+	for _, sender := range list.senders {
+		for position := range max(1, list.countPerSender) {
 			b.incomplete[mailboxKey{sender, position}] = mailbox{position: len(b.incomplete)}
 		}
 	}
-	b.isFilled, b.bodies = make([]bool, len(b.incomplete)), make([]*buffer.Buffer, len(b.incomplete))
-	if len(b.incomplete) == 0 {
-		close(b.complete)
+	if list.isSummed {
+		b.bodies = b.bodies[:1]
 	}
 	return b
-}
-
-// enableSum sets isSummed before the first delivery, unless there is nothing to add.
-func (b *inbox) enableSum() {
-	if len(b.bodies) > 1 {
-		b.isSummed, b.bodies = true, b.bodies[:1]
-	}
-}
-
-// getCapacityBytes counts every mailbox also for a sum, because the transport may be receiving all messages at once.
-func (b *inbox) getCapacityBytes() int { return len(b.isFilled) * b.messageBytes }
-
-func (b *inbox) getMessageBytes(key mailboxKey) int {
-	if slices.Contains(b.maskSenders, key.sender) {
-		return b.messageBytes + maskBytes
-	}
-	return b.messageBytes
 }
 
 // deliver is deliverFragment for a whole message.
@@ -91,27 +97,30 @@ func (b *inbox) deliverFragment(key mailboxKey, delivery *Delivery, fragment *bu
 	defer b.mutex.Unlock()
 	box, isExpected := b.incomplete[key]
 	offset, length := delivery.Offset, len(fragment.GetBytes())
+	symbolBytes := b.getSymbolBytes(box.position)
+	totalBytes := symbolBytes
+	if slices.Contains(b.maskSenders, key.sender) {
+		totalBytes += maskBytes
+	}
 	if !isExpected || offset != box.receivedBytes || length == 0 ||
-		delivery.RemainingBytes < 0 || delivery.RemainingBytes != b.getMessageBytes(key)-offset-length {
+		delivery.RemainingBytes < 0 || delivery.RemainingBytes != totalBytes-offset-length {
 		eraseBuffer(fragment)
 		return errcode.New(errcode.Invalid, "unexpected or repeated repair message of %d bytes at offset %d from %s", length, offset, key.sender)
 	}
-	if maskStart := max(0, b.messageBytes-offset); maskStart < length {
+	if maskStart := max(0, symbolBytes-offset); maskStart < length {
 		mask := fragment.Bytes[maskStart:]
-		maskDelivery := Delivery{Offset: offset + maskStart - b.messageBytes, RemainingBytes: delivery.RemainingBytes}
+		maskDelivery := Delivery{Offset: offset + maskStart - symbolBytes, RemainingBytes: delivery.RemainingBytes}
 		// A sender that has delivered another mask before keeps that one.
 		_ = b.masks.deliverFragment(key, &maskDelivery, cloneToBuffer(mask))
 		clear(mask)
 		fragment.Bytes = fragment.Bytes[:maskStart]
 	}
-	b.storeFragmentLocked(box.position, min(offset, b.messageBytes), fragment)
+	b.storeFragmentLocked(box.position, min(offset, symbolBytes), fragment)
 	if box.receivedBytes += length; delivery.RemainingBytes > 0 {
 		b.incomplete[key] = box
 		return nil
 	}
 	delete(b.incomplete, key)
-	b.isFilled[box.position] = true
-	wait.SendSignal(b.arrival)
 	if len(b.incomplete) == 0 {
 		close(b.complete)
 	}
@@ -124,11 +133,11 @@ func (b *inbox) storeFragmentLocked(position, offset int, fragment *buffer.Buffe
 		position = 0
 	}
 	if b.bodies[position] == nil {
-		if len(fragment.Bytes) == b.messageBytes {
+		if len(fragment.Bytes) == b.getSymbolBytes(position) {
 			b.bodies[position] = fragment
 			return
 		}
-		if b.bodies[position] = buffer.Get(b.messageBytes); b.isSummed {
+		if b.bodies[position] = buffer.Get(b.getSymbolBytes(position)); b.isSummed {
 			clear(b.bodies[position].Bytes)
 		}
 	}
@@ -152,28 +161,6 @@ func (b *inbox) wait(ctx context.Context) ([][]byte, error) {
 		messages[position] = body.Bytes
 	}
 	return messages, nil
-}
-
-// waitForMessage is wait for the message at one position of an inbox that is not summed. It returns nil if the inbox has no
-// mailbox. One goroutine at a time may call it.
-func (b *inbox) waitForMessage(ctx context.Context, position int) ([]byte, error) {
-	for {
-		b.mutex.Lock()
-		var body *buffer.Buffer
-		isExpected := position < len(b.bodies)
-		if isExpected && b.isFilled[position] {
-			body = b.bodies[position]
-		}
-		b.mutex.Unlock()
-		if body != nil || !isExpected {
-			return body.GetBytes(), nil
-		}
-		select {
-		case <-b.arrival:
-		case <-ctx.Done():
-			return nil, b.explainFailure(context.Cause(ctx))
-		}
-	}
 }
 
 // errMessageTimeout, as the cause of a context, makes wait name a sender whose message is missing.

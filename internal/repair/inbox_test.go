@@ -13,7 +13,7 @@ import (
 )
 
 func TestInboxAcceptsOnlyConsecutiveFragments(t *testing.T) {
-	box := newInbox([]topology.ServerID{{}}, 1, 8)
+	box := newInbox(mailboxList{senders: []topology.ServerID{{}}, messageBytes: 8})
 	deliver := func(offset int, fragment string, remainingBytes int) error {
 		return box.deliverFragment(mailboxKey{}, &Delivery{Offset: offset, RemainingBytes: remainingBytes}, cloneToBuffer([]byte(fragment)))
 	}
@@ -34,9 +34,8 @@ func TestInboxSumsInterleavedFragmentsAndTheirMasks(t *testing.T) {
 	const padBytes = 40
 	senders, random := []topology.ServerID{{Slot: 0}, {Slot: 1}, {Slot: 2}}, rand.NewChaCha8([32]byte{})
 	for fragmentBytes := 1; fragmentBytes <= padBytes+maskBytes; fragmentBytes++ {
-		pads, masks := newInbox(senders, 1, padBytes), newInbox(senders, 1, maskBytes)
-		pads.enableSum()
-		masks.enableSum()
+		pads := newInbox(mailboxList{senders: senders, messageBytes: padBytes, isSummed: true})
+		masks := newInbox(mailboxList{senders: senders, messageBytes: maskBytes, isSummed: true})
 		pads.maskSenders, pads.masks = senders, masks
 		expected := make([]byte, padBytes+maskBytes)
 		for offset := 0; offset < len(expected); offset += fragmentBytes {
@@ -57,10 +56,10 @@ func TestInboxSumsInterleavedFragmentsAndTheirMasks(t *testing.T) {
 }
 
 func TestInboxWithholdsAnIncompleteMessage(t *testing.T) {
-	box := newInbox([]topology.ServerID{{}}, 1, 8)
+	box := newInbox(mailboxList{senders: []topology.ServerID{{}}, messageBytes: 8})
 	require.NoError(t, box.deliverFragment(mailboxKey{}, &Delivery{RemainingBytes: 5}, cloneToBuffer([]byte("abc"))))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	_, err := box.waitForMessage(ctx, 0)
+	_, err := box.wait(ctx)
 	require.ErrorIs(t, err, context.Canceled)
 }

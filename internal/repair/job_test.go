@@ -28,30 +28,30 @@ func getServer(group, slot int) topology.ServerID {
 	return topology.ServerID{Group: topology.GroupID(group), Slot: uint8(slot)}
 }
 
+func assignRoles(config *topology.Config, plan repair.Plan) repair.Plan {
+	return repairtest.AssignMostLanes(config, plan, repair.RoleOptions{})
+}
+
 // newLocalPlan rebuilds slot 0 of group 0.
 func newLocalPlan(config *topology.Config) repair.Plan {
 	members := config.ListGroupServers(0)
-	return repair.Plan{Dimension: config.Dimension, Helpers: members[1:], Targets: members[:1], Threshold: config.GetLocalRepairThreshold()}
+	return assignRoles(config, repair.Plan{Dimension: config.Dimension, Helpers: members[1:], Targets: members[:1]})
 }
 
-// newGlobalPlan rebuilds group 0 from groups 1 to 4. The dealers are in the last groups.
+// newGlobalPlan rebuilds group 0 from groups 1 to 4.
 func newGlobalPlan(config *topology.Config) repair.Plan {
 	plan := repair.Plan{Dimension: config.Dimension, Targets: config.ListGroupServers(0)}
 	for group := range topology.GroupID(4) {
 		plan.Helpers = append(plan.Helpers, config.ListGroupServers(group + 1)[1:]...)
 	}
 	plan.Helpers = plan.Helpers[:config.Dimension]
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 1)
-	for position, groupCount := 0, len(config.Groups); position < config.RandomCount+3; position++ {
-		plan.Dealers = append(plan.Dealers, getServer(groupCount-1-position%groupCount, position/groupCount))
-	}
-	return plan
+	return assignRoles(config, plan)
 }
 
 // reduceDimension keeps as many helpers of a global plan as are independent at dimension.
-func reduceDimension(plan *repair.Plan, dimension int) {
+func reduceDimension(config *topology.Config, plan repair.Plan, dimension int) repair.Plan {
 	plan.Dimension, plan.Helpers = dimension, plan.Helpers[:dimension]
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 1)
+	return assignRoles(config, plan)
 }
 
 func newWholeShareJob(plan repair.Plan, segments ...*repairtest.Segment) *repair.Job {
@@ -106,13 +106,17 @@ func TestDefaultCodeRebuildsServerAndGroup(t *testing.T) {
 }
 
 func TestGlobalJobRebuildsShares(t *testing.T) {
-	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(20), repairtest.Options{})
-	for _, isForwarded := range []bool{false, true} {
-		for _, dimension := range fleet.Config.ListDimensions() {
-			t.Run(fmt.Sprintf("forwarded=%t/k=%d", isForwarded, dimension), func(t *testing.T) {
-				plan := newGlobalPlan(fleet.Config)
-				plan.IsForwarded = isForwarded
-				reduceDimension(&plan, dimension)
+	for _, form := range []string{"lanes", "legacy", "legacy forwarded"} {
+		config := repairtest.NewSmallConfig(20)
+		if form != "lanes" {
+			config.CatalogFormat = 4
+		}
+		fleet := repairtest.NewFleet(t, config, repairtest.Options{})
+		for _, dimension := range config.ListDimensions() {
+			t.Run(fmt.Sprintf("%s/k=%d", form, dimension), func(t *testing.T) {
+				plan := reduceDimension(config, newGlobalPlan(config), dimension)
+				plan.IsForwarded = form == "legacy forwarded"
+				require.Equal(t, form == "lanes", len(plan.Collectors) > 0)
 				var segments []*repairtest.Segment
 				for _, length := range []int{segment.KeyBlockSize + 16, segment.KeyBlockSize + segment.BlockSize, shareLength} {
 					segments = append(segments, fleet.WriteSegment(dimension, length, plan.Helpers))
@@ -125,6 +129,23 @@ func TestGlobalJobRebuildsShares(t *testing.T) {
 	}
 }
 
+// The collector may compute the last target's symbols as a parity only for a whole zone.
+func TestAnyTargetsGetTheirOwnShares(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(10), repairtest.Options{})
+	for _, targets := range [][]topology.ServerID{
+		{getServer(0, 3)},
+		{getServer(0, 0), getServer(5, 1), getServer(0, 2), getServer(5, 3), getServer(0, 4)},
+		{getServer(0, 0), getServer(0, 1), getServer(0, 2), getServer(0, 3), getServer(4, 4)},
+		append(fleet.Config.ListGroupServers(0), getServer(4, 4), getServer(1, 0)),
+	} {
+		plan := newGlobalPlan(fleet.Config)
+		plan.Targets = targets
+		written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+		require.NoError(t, runJob(t, fleet, newWholeShareJob(assignRoles(fleet.Config, plan), written)))
+		require.NoError(t, fleet.CheckShares(targets, written))
+	}
+}
+
 func TestShareSpansJobs(t *testing.T) {
 	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
 	plan := newLocalPlan(fleet.Config)
@@ -133,7 +154,9 @@ func TestShareSpansJobs(t *testing.T) {
 	for _, offset := range []int64{segment.GetRowOffset(1), segment.KeyBlockSize, 0} {
 		require.Error(t, fleet.CheckShares(plan.Targets, written))
 		item := repair.Item{ID: written.ID, ShareLength: shareLength, Offset: offset, Length: end - offset}
-		require.NoError(t, runJob(t, fleet, repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{written.Descriptor})))
+		job := repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{written.Descriptor})
+		require.NoError(t, job.Plan.AssignRoles(fleet.Config, repair.RoleOptions{}))
+		require.NoError(t, runJob(t, fleet, job))
 		end = offset
 	}
 	require.NoError(t, fleet.CheckShares(plan.Targets, written))

@@ -1,119 +1,148 @@
 package repair
 
 import (
+	"slices"
+
 	"github.com/tinmoor/coset/internal/coding/gf64"
-	"github.com/tinmoor/coset/internal/coding/mrlrc"
-	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
-// A local job cuts its ranges into three parts, each of which has its own threshold and so its own number of lanes.
-// Each message holds one lane's width of every part, in this order.
-const (
-	// keyPart holds the key blocks. Its threshold is all of a group's rank but one.
-	keyPart = iota
-	// standardPart holds the data blocks that are not in reducedPart, at the threshold RandomCount.
-	standardPart
-	// reducedPart is empty unless the plan's threshold is below RandomCount. It then holds the first symbols of each full block, in
-	// runs of equal length: run l is in lane l. The proof needs that assignment to be the same in every job, and no lane to be padded.
-	reducedPart
-	partCount
-)
+// A job cuts its data blocks into lanes, and pads all of them with combinations of the same dealt words. The dealt words and
+// the blinded lanes are the job's words. Any len(Plan.Dealers) of them are uniform, and one more reveals shares. So the rules
+// below, which bound the words that a server or a trunk sees, are part of the secrecy proof; see docs/secrecy.md.
 
-// laneLayout maps a local job's ranges to its lanes. It depends only on the plan and the items.
+// laneLayout maps a job's ranges to its lanes. It depends only on the plan.
 type laneLayout struct {
-	attempt  *attempt
-	packings [partCount]*mrlrc.Packing
-	// widths holds the length of each part's lanes, and runBytes that of a run in reducedPart.
-	widths   [partCount]int
-	runBytes int
+	laneCount int
+	// laneBytes is the length of a lane and of a dealt word. The lanes end in zeros if the data blocks do not fill them.
+	laneBytes int
+	// keyBytes precede the first lane, in the ranges and in its messages. They have the key's pad, not that of the lane.
+	keyBytes int
 }
 
-func newLaneLayout(a *attempt) *laneLayout {
-	config := a.plan.config
-	layout := &laneLayout{attempt: a}
-	for part, threshold := range [partCount]int{config.Shape.GroupSize - 2, config.RandomCount, a.plan.Threshold} {
-		layout.packings[part] = mrlrc.GetPacking(config.Shape.GroupSize, threshold)
+func newLaneLayout(plan *Plan, laneCount int) laneLayout {
+	symbolCount := (plan.DataBytes/gf64.SymbolSize + laneCount - 1) / laneCount
+	return laneLayout{laneCount: laneCount, laneBytes: symbolCount * gf64.SymbolSize, keyBytes: plan.KeyBytes}
+}
+
+// getPaddedBytes returns the length of the key blocks and all lanes.
+func (l laneLayout) getPaddedBytes() int { return l.keyBytes + l.laneCount*l.laneBytes }
+
+// getMessageBytes returns the length of one share index's part of a message of lane.
+func (l laneLayout) getMessageBytes(lane int) int {
+	if lane == 0 {
+		return l.keyBytes + l.laneBytes
 	}
-	standardBytes := a.plan.DataBytes
-	if laneCount := layout.packings[reducedPart].GetLaneCount(); a.plan.Threshold < config.RandomCount {
-		// The fingerprint and at least one other symbol stay in standardPart.
-		layout.runBytes = (segment.BlockSize/gf64.SymbolSize - 2) / laneCount * gf64.SymbolSize
-		for _, item := range a.items {
-			layout.widths[reducedPart] += (int(item.Length) - item.getKeyBytes()) / segment.BlockSize * layout.runBytes
-		}
-		standardBytes -= laneCount * layout.widths[reducedPart]
+	return l.laneBytes
+}
+
+// splitLanes returns the lanes of padded, which has getPaddedBytes bytes.
+func (l laneLayout) splitLanes(padded []byte) [][]byte {
+	return splitBytes(padded[l.keyBytes:], l.laneCount, l.laneBytes)
+}
+
+// splitMessages is splitLanes, but the first part includes the key blocks.
+func (l laneLayout) splitMessages(padded []byte) [][]byte {
+	messages := l.splitLanes(padded)
+	messages[0] = padded[:l.getMessageBytes(0)]
+	return messages
+}
+
+// resolveLanes checks the roles of a plan with targets, and sets its layout.
+func (p *validPlan) resolveLanes() error {
+	laneCount := len(p.Collectors)
+	if p.isLocal {
+		laneCount = len(p.Processors)
 	}
-	layout.widths[keyPart] = getLaneWidth(a.plan.KeyBytes, layout.packings[keyPart].GetLaneCount())
-	layout.widths[standardPart] = getLaneWidth(standardBytes, layout.packings[standardPart].GetLaneCount())
-	return layout
-}
-
-// getLaneWidth returns the length, in whole symbols, of laneCount lanes that cover byteCount bytes.
-func getLaneWidth(byteCount, laneCount int) int {
-	return (byteCount/gf64.SymbolSize + laneCount - 1) / laneCount * gf64.SymbolSize
-}
-
-func (l *laneLayout) getMessageBytes() int {
-	return l.widths[keyPart] + l.widths[standardPart] + l.widths[reducedPart]
-}
-
-// getLaneBytes returns the length of a buffer that holds all lanes, part by part.
-func (l *laneLayout) getLaneBytes() (byteCount int) {
-	for part, width := range l.widths {
-		byteCount += l.packings[part].GetLaneCount() * width
+	if laneCount < 1 || laneCount > p.config.Shape.GroupSize || laneCount > 1 && p.DataBytes == 0 || p.IsForwarded {
+		return newPlanError("%d lanes for %d data bytes, or forwarded sums; expected 1 to %d lanes, and 1 for key blocks alone",
+			laneCount, p.DataBytes, p.config.Shape.GroupSize)
 	}
-	return byteCount
-}
-
-// splitLanes returns the bytes of each part in a buffer of getLaneBytes bytes.
-func (l *laneLayout) splitLanes(lanes []byte) (parts [partCount][]byte) {
-	for part, width := range l.widths {
-		length := l.packings[part].GetLaneCount() * width
-		parts[part], lanes = lanes[:length], lanes[length:]
+	p.laneLayout = newLaneLayout(p.Plan, laneCount)
+	if err := p.validateProcessors(laneCount); err != nil {
+		return err
 	}
-	return parts
-}
-
-// visitParts calls visit for each part that is not empty, with its lanes and with its bytes in each of messages.
-func (l *laneLayout) visitParts(lanes []byte, messages [][]byte, visit func(packing *mrlrc.Packing, lanes, values [][]byte) error) error {
-	offset := 0
-	for part, partBytes := range l.splitLanes(lanes) {
-		packing, width := l.packings[part], l.widths[part]
-		if width == 0 {
-			continue
-		}
-		values := make([][]byte, len(messages))
-		for slot, message := range messages {
-			values[slot] = message[offset:][:width]
-		}
-		if err := visit(packing, splitBytes(partBytes, packing.GetLaneCount(), width), values); err != nil {
-			return err
-		}
-		offset += width
+	if err := p.validateOneWordPerServer(); err != nil || p.DataBytes == 0 {
+		return err
+	}
+	// A local job's own dealers send nothing across a trunk, and its lanes never leave the group.
+	handlers := slices.DeleteFunc(slices.Concat(p.Dealers, p.Collectors), func(server topology.ServerID) bool {
+		return p.isLocal && server.Group == p.Targets[0].Group
+	})
+	if threshold := GetThreshold(p.config, p.Plan, handlers); len(p.Dealers) < threshold {
+		return newPlanError("%d dealers, but servers and trunks can expose %d of the dealers' and collectors' words", len(p.Dealers), threshold)
 	}
 	return nil
 }
 
-// visitRuns calls visit with each run of ranges and its bytes in lanes. It zeroes the padding of lanes, which only keyPart and
-// standardPart have.
-func (l *laneLayout) visitRuns(ranges, lanes []byte, visit func(inRanges, inLanes []byte)) {
-	parts := l.splitLanes(lanes)
-	appendRun := func(part int, run []byte) {
-		visit(run, parts[part][:len(run)])
-		parts[part] = parts[part][len(run):]
+// validateProcessors requires countPerGroup consecutive processing nodes in each helping group, and no others.
+func (p *validPlan) validateProcessors(countPerGroup int) error {
+	groups := listGroups(p.Helpers)
+	if len(p.Processors) != countPerGroup*len(groups) {
+		return newPlanError("%d processing nodes; expected %d in each of %d helping groups", len(p.Processors), countPerGroup, len(groups))
 	}
-	laneCount, column := l.packings[reducedPart].GetLaneCount(), 0
-	for _, item := range l.attempt.splitRanges(ranges) {
-		appendRun(keyPart, item.key)
-		data := item.data
-		for ; l.runBytes > 0 && len(data) >= segment.BlockSize; data, column = data[segment.BlockSize:], column+l.runBytes {
-			for lane := range laneCount {
-				visit(data[lane*l.runBytes:][:l.runBytes], parts[reducedPart][lane*l.widths[reducedPart]+column:][:l.runBytes])
-			}
-			appendRun(standardPart, data[laneCount*l.runBytes:segment.BlockSize])
+	for processors := range slices.Chunk(p.Processors, countPerGroup) {
+		position := slices.Index(groups, processors[0].Group)
+		if position < 0 || len(listGroups(processors)) > 1 {
+			return newPlanError("the processing nodes %v are not in one helping group, or not its only ones", processors)
 		}
-		appendRun(standardPart, data)
+		groups = slices.Delete(groups, position, position+1)
 	}
-	clear(parts[keyPart])
-	clear(parts[standardPart])
+	return nil
+}
+
+// validateOneWordPerServer allows a server to deal, or to serve one lane as processing node and collector.
+func (p *validPlan) validateOneWordPerServer() error {
+	wordsByServer := map[topology.ServerID]int{}
+	laneServers := slices.Concat(p.Processors, p.Collectors)
+	for position, server := range slices.Concat(laneServers, p.Dealers) {
+		word := position
+		if position < len(laneServers) {
+			word = position % p.laneCount
+		}
+		if previous, hasWord := wordsByServer[server]; hasWord && previous != word {
+			return newPlanError("%s is the dealer, processing node or collector of two words", server)
+		}
+		wordsByServer[server] = word
+	}
+	return nil
+}
+
+// getProcessorLane returns the lane whose processing node server is, or -1.
+func (p *validPlan) getProcessorLane(server topology.ServerID) int {
+	if position := slices.Index(p.Processors, server); position >= 0 {
+		return position % p.laneCount
+	}
+	return -1
+}
+
+// listLaneProcessors returns the processing node of lane in each helping group.
+func (p *validPlan) listLaneProcessors(lane int) (processors []topology.ServerID) {
+	for groupProcessors := range slices.Chunk(p.Processors, p.laneCount) {
+		processors = append(processors, groupProcessors[lane])
+	}
+	return processors
+}
+
+// listLaneSenders returns the server from which a target gets each lane.
+func (p *validPlan) listLaneSenders() []topology.ServerID {
+	if p.isLocal {
+		return p.Processors
+	}
+	return p.Collectors
+}
+
+// hasParityTarget reports whether the targets are all indexes of one zone. Only then is the last one's symbol the sum of the
+// others', which the collector computes so that it need not cross groups.
+func (p *validPlan) hasParityTarget() bool {
+	firstIndex, _ := p.config.GetShareIndex(p.targets[0])
+	return !p.isLocal && p.targetIndexes == p.config.Shape.GetZoneShares(p.config.Shape.GetZone(firstIndex))
+}
+
+// getSumCount returns the number of targets, from the first on, for which a processing node computes a masked value.
+func (p *validPlan) getSumCount() int {
+	if p.hasParityTarget() {
+		return len(p.targets) - 1
+	}
+	return len(p.targets)
 }

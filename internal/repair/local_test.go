@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -16,21 +17,22 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// startGroupFleet starts the default code with a local repair threshold. Only a provisioned cluster needs 20 groups for 6.
-func startGroupFleet(t *testing.T, threshold int, options repairtest.Options) *repairtest.Fleet {
-	config := identitytest.NewConfig(5)
-	config.TrunkGuarantee, config.LocalRepairThreshold = true, threshold
+// startZoneFleet starts the default code with the trunk guarantee, and groupCount groups in zone 0. Only that zone's servers run.
+func startZoneFleet(t testing.TB, groupCount int, options repairtest.Options) *repairtest.Fleet {
+	config := identitytest.NewConfig(5 * groupCount)
+	config.TrunkGuarantee = true
+	options.IsRunning = func(server topology.ServerID) bool { return server.Group%5 == 0 }
 	return repairtest.NewFleet(t, config, options)
 }
 
 func TestLocalRepairRebuildsEverySlotAndLength(t *testing.T) {
-	for _, threshold := range []int{12, 6} {
-		t.Run(fmt.Sprint("threshold ", threshold), func(t *testing.T) {
-			fleet := startGroupFleet(t, threshold, repairtest.Options{})
+	for _, groupCount := range []int{1, 8} {
+		t.Run(fmt.Sprint(groupCount, " groups in the zone"), func(t *testing.T) {
+			fleet := startZoneFleet(t, groupCount, repairtest.Options{})
 			members := fleet.Config.ListGroupServers(0)
 			for slot, target := range members {
-				plan := newLocalPlan(fleet.Config)
-				plan.Helpers, plan.Targets = removeServers(members, target), []topology.ServerID{target}
+				plan := repair.Plan{Dimension: fleet.Config.Dimension, Helpers: removeServers(members, target), Targets: []topology.ServerID{target}}
+				plan = repairtest.AssignMostLanes(fleet.Config, plan, repair.RoleOptions{Rotation: 2 * slot})
 				var segments []*repairtest.Segment
 				for _, dataBytes := range []int{16 + 8*slot, segment.BlockSize - 8, slot*segment.BlockSize + 24, (slot + 1) * segment.BlockSize} {
 					segments = append(segments, fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+dataBytes, plan.Helpers))
@@ -40,24 +42,28 @@ func TestLocalRepairRebuildsEverySlotAndLength(t *testing.T) {
 				require.NoError(t, fleet.CheckShares(plan.Targets, segments...))
 			}
 			fleet.WaitUntilIdle()
-			require.Zero(t, fleet.CountRepairBytes(transport.CrossGroupLink))
 		})
 	}
 }
 
 func TestLocalRepairTraffic(t *testing.T) {
-	for threshold, expected := range map[int]float64{12: 70, 6: 24.1} {
-		fleet := startGroupFleet(t, threshold, repairtest.Options{})
+	for groupCount, expected := range map[int]struct{ inside, outside float64 }{1: {70, 0}, 8: {21, 10.5}} {
+		fleet := startZoneFleet(t, groupCount, repairtest.Options{Tap: func(event transport.TapEvent) {
+			if event.IsOutgoing && event.Self.Server.Group == 0 && event.Peer.Server.Group != 0 {
+				assert.Empty(t, event.Body, "symbols have left the group")
+			}
+		}})
 		plan := newLocalPlan(fleet.Config)
-		written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+512*segment.BlockSize, plan.Helpers)
+		written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+1024*segment.BlockSize, plan.Helpers)
 		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
-		require.InDelta(t, expected, float64(fleet.CountRepairBytes(transport.SameGroupLink))/float64(written.GetShareLength()), 0.1)
+		require.InDelta(t, expected.inside, float64(fleet.CountRepairBytes(transport.SameGroupLink))/float64(written.GetShareLength()), 0.1)
+		require.InDelta(t, expected.outside, float64(fleet.CountRepairBytes(transport.CrossGroupLink))/float64(written.GetShareLength()), 0.1)
 	}
 }
 
 func TestLocalRepairDetectsWrongValue(t *testing.T) {
 	liars := &repairtest.Liars{}
-	fleet := startGroupFleet(t, 6, repairtest.Options{Tap: liars.ChangeMessage})
+	fleet := startZoneFleet(t, 1, repairtest.Options{Tap: liars.ChangeMessage})
 	plan := newLocalPlan(fleet.Config)
 	liars.AddLiar(plan.Helpers[4], repairtest.WrongBlindedShares)
 	requireFailure(t, fleet, newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)), repair.ErrMismatch)

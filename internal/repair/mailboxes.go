@@ -6,77 +6,89 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// listSenders returns, for each kind, the servers from which the protocol sends this server a message.
-func (a *attempt) listSenders() (senders [kindCount][]topology.ServerID) {
-	plan := a.plan
-	senders[KindKeyMask] = plan.listKeySenders(a.self)
-	if plan.usesPads(a.self) {
-		senders[KindKeyPad], senders[KindDataPad] = senders[KindKeyMask], plan.Dealers
-	} else if slices.ContainsFunc(plan.listRelayedMembers(a.self), plan.usesPads) {
-		senders[KindKeyPad] = senders[KindKeyMask]
+// listMailboxes returns, for each kind, the messages that the protocol sends to server. itemCount is that of the job.
+func (p *validPlan) listMailboxes(server topology.ServerID, itemCount int) (mailboxes [kindCount]mailboxList) {
+	keySenders := p.listKeySenders(server)
+	if !p.isLocal {
+		mailboxes[KindKeyMask] = mailboxList{senders: keySenders, messageBytes: maskBytes, isSummed: true}
 	}
-	if a.isChecked() {
-		senders[KindDataMask] = plan.maskDealers
+	if p.usesPads(server) || slices.ContainsFunc(p.listRelayedMembers(server), p.usesPads) {
+		mailboxes[KindKeyPad] = mailboxList{senders: keySenders, messageBytes: p.KeyBytes, isSummed: true}
 	}
-	if a.processorPosition >= 0 {
-		senders[KindBlindedShare] = listGroupMembers(plan.helpers, a.self.Group)
-		if plan.IsForwarded && a.processorPosition > 0 {
-			senders[KindPartialSum] = plan.Processors[a.processorPosition-1:][:1]
-		}
+	if p.usesPads(server) {
+		mailboxes[KindDataPad] = mailboxList{senders: p.Dealers, messageBytes: p.laneBytes}
 	}
-	if a.isTarget {
-		senders[KindAggregate] = plan.Processors
-		if plan.IsForwarded {
-			senders[KindAggregate] = plan.Processors[len(plan.Processors)-1:]
-		}
+	if slices.Contains(p.members, server) {
+		mailboxes[KindDataMask] = mailboxList{senders: p.maskDealers, messageBytes: maskBytes, isSummed: true}
 	}
-	if a.isVerifier {
-		senders[KindProjection] = plan.holders
+	if slices.Contains(p.verifiers, server) {
+		mailboxes[KindProjection] = mailboxList{senders: p.holders, messageBytes: getProjectionMessageBytes(itemCount)}
 	}
-	return senders
+	if p.isLegacy {
+		p.setLegacyMailboxes(server, &mailboxes)
+		return mailboxes
+	}
+	if lane := p.getProcessorLane(server); lane >= 0 {
+		mailboxes[KindBlindedShare] = mailboxList{senders: listGroupMembers(p.helpers, server.Group), messageBytes: p.getMessageBytes(lane)}
+	}
+	if lane := slices.Index(p.Collectors, server); lane >= 0 {
+		mailboxes[KindPartialSum] = mailboxList{senders: p.listLaneProcessors(lane), messageBytes: p.getSumCount() * p.getMessageBytes(lane), isSummed: true}
+	}
+	if slices.Contains(p.Targets, server) {
+		mailboxes[KindAggregate] = mailboxList{senders: p.listLaneSenders(), messageBytes: p.laneBytes, firstExtraBytes: p.KeyBytes}
+	}
+	return mailboxes
 }
 
 // createInboxes opens a mailbox for each message that the protocol sends to this server, and sums the memory of its roles.
 func (a *attempt) createInboxes() {
-	plan, senders := a.plan, a.listSenders()
-	a.inboxes = [kindCount]*inbox{
-		KindKeyPad:       newInbox(senders[KindKeyPad], 1, plan.KeyBytes),
-		KindDataPad:      newInbox(senders[KindDataPad], 1, plan.dealtBytes),
-		KindBlindedShare: newInbox(senders[KindBlindedShare], 1, a.getJobBytes()),
-		KindPartialSum:   newInbox(senders[KindPartialSum], len(plan.targets), a.getJobBytes()),
-		KindAggregate:    newInbox(senders[KindAggregate], 1, a.getJobBytes()),
-		KindKeyMask:      newInbox(senders[KindKeyMask], 1, maskBytes),
-		KindDataMask:     newInbox(senders[KindDataMask], 1, maskBytes),
-		KindProjection:   newInbox(senders[KindProjection], 1, getProjectionMessageBytes(len(a.items))),
-		KindPackedShare:  newInbox(nil, 0, 0),
-		KindPackedSum:    newInbox(nil, 0, 0),
-	}
-	for _, kind := range []Kind{KindKeyPad, KindAggregate, KindKeyMask, KindDataMask} {
-		a.inboxes[kind].enableSum()
+	mailboxes := a.plan.listMailboxes(a.self, len(a.items))
+	for kind, list := range mailboxes {
+		a.inboxes[kind] = newInbox(list)
 	}
 	for padKind, maskKind := range maskKinds {
-		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = senders[maskKind], a.inboxes[maskKind]
+		a.inboxes[padKind].maskSenders, a.inboxes[padKind].masks = mailboxes[maskKind].senders, a.inboxes[maskKind]
 	}
-	if a.isHolder || a.isTarget {
-		a.reservedBytes += a.getJobBytes()
+	a.reservedBytes = a.plan.getReservedBytes(a.self, &mailboxes)
+}
+
+// getReservedBytes returns the memory of the inboxes of server, and of the buffers of its roles.
+func (p *validPlan) getReservedBytes(server topology.ServerID, mailboxes *[kindCount]mailboxList) (byteCount int) {
+	for _, list := range mailboxes {
+		byteCount += list.getCapacityBytes()
 	}
-	if len(plan.Targets) == 0 {
-		return
+	jobBytes := max(p.KeyBytes+p.DataBytes, p.getPaddedBytes())
+	if slices.Contains(p.members, server) {
+		byteCount += jobBytes
 	}
-	if a.isHelper {
-		a.reservedBytes += a.getJobBytes()
+	if len(p.Targets) == 0 {
+		return byteCount
 	}
-	if slices.Contains(plan.keyDealers, a.self) {
-		padReceivers, _ := plan.listKeyReceivers(a.self)
-		a.reservedBytes += len(padReceivers) * plan.KeyBytes
+	if !p.isLocal && slices.Contains(p.Helpers, server) {
+		byteCount += jobBytes
 	}
-	if a.isRelay {
-		a.reservedBytes += plan.KeyBytes
+	if slices.Contains(p.keyDealers, server) {
+		padReceivers, _ := p.listKeyReceivers(server)
+		byteCount += len(padReceivers) * p.KeyBytes
 	}
-	if a.isDealer {
-		a.reservedBytes += len(plan.receivers) * plan.dealtBytes
+	if slices.Contains(p.Relays, server) {
+		byteCount += p.KeyBytes
 	}
-	if a.processorPosition >= 0 {
-		a.reservedBytes += len(plan.targets) * a.getJobBytes()
+	if slices.Contains(p.Dealers, server) {
+		byteCount += len(p.receivers) * p.laneBytes
 	}
+	return byteCount + len(p.targets)*mailboxes[KindBlindedShare].messageBytes
+}
+
+// GetReservedBytes returns the most memory that one participant reserves for job, or 0 if its plan is not valid.
+func GetReservedBytes(config *topology.Config, job *Job) (byteCount int) {
+	plan, err := validatePlan(config, &job.Plan)
+	if err != nil {
+		return 0
+	}
+	for _, server := range job.Plan.ListParticipants() {
+		mailboxes := plan.listMailboxes(server, len(job.Items))
+		byteCount = max(byteCount, plan.getReservedBytes(server, &mailboxes))
+	}
+	return byteCount
 }

@@ -11,17 +11,17 @@ import (
 // Kind is the protocol step to which a Delivery belongs.
 type Kind uint8
 
-// The kinds of Delivery. A body that covers a whole job holds the items' key blocks, then their data blocks.
+// The kinds of Delivery. The messages of the first lane start with the key blocks.
 const (
 	// KindKeyPad is a random word for the key blocks, or a relay's sum of those, at the receiver's share index.
 	KindKeyPad Kind = iota
 	// KindDataPad is a dealer's random word for the data blocks, at the receiver's share index.
 	KindDataPad
-	// KindBlindedShare is a helper's share plus its pad, sent to its group's processing node.
+	// KindBlindedShare is one lane of a helper's share plus its pad, sent to its group's processing node of that lane.
 	KindBlindedShare
-	// KindPartialSum is the masked value of the groups so far, forwarded to the next processing node.
+	// KindPartialSum is one group's masked values of a lane, target by target, sent to the lane's collector.
 	KindPartialSum
-	// KindAggregate is a masked value that a processing node sends to a target.
+	// KindAggregate is a blinded lane at a target's index, sent by its collector or, in a local job, its processing node.
 	KindAggregate
 	// KindKeyMask and KindDataMask are like the pads, for the projections of a codeword check. A dealer that sends the
 	// receiver a pad appends the mask to that message instead.
@@ -29,10 +29,6 @@ const (
 	KindDataMask
 	// KindProjection is a holder's masked projections, sent to each verifier.
 	KindProjection
-	// KindPackedShare is, in a local job, the values of a helper's polynomials at the receiver's slot.
-	KindPackedShare
-	// KindPackedSum is the sum of the values that a slot has received, sent to the target.
-	KindPackedSum
 
 	kindCount = iota
 )
@@ -43,7 +39,7 @@ type Delivery struct {
 	Job  JobID
 	Run  RunID
 	Kind Kind
-	// Position is, for KindPartialSum, the target's position in ascending order of share index.
+	// Position is, for a sum that Plan.IsForwarded passes on, its target's position in ascending order of share index.
 	Position int
 	// A message may be sent in consecutive fragments. Offset is the position of this body in it, and
 	// RemainingBytes the length of the fragments that follow.

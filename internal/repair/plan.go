@@ -1,5 +1,5 @@
-// Package repair rebuilds and checks shares without revealing them. Global repair, moves and the scrub deal, extract, blind,
-// aggregate, unblind and check. Local repair is a packed secure sum. See docs/repair.md.
+// Package repair rebuilds and checks shares without revealing them. A job deals, blinds, aggregates and unblinds
+// in lanes, and ends in a check if it spans groups. See docs/repair.md.
 //
 // A coordinator builds a Job and calls RunJob. Every server runs a Participant, which trusts the
 // signed configuration, the certificates and its own store, and nothing that a coordinator says.
@@ -24,7 +24,9 @@ const (
 	// MaxItemCount is the largest number of share ranges.
 	MaxItemCount = 2048
 	// MaxJobBytes is the largest sum of the ranges' lengths: what each target rebuilds.
-	MaxJobBytes = 4 << 20
+	MaxJobBytes = 8 << 20
+	// MaxCheckBytes replaces MaxJobBytes in a plan without targets, whose messages do not grow with the ranges.
+	MaxCheckBytes = 64 << 20
 	// MaxDealerCount is the largest number of dealers.
 	MaxDealerCount = 128
 	// MaxWitnessCount is the largest number of witnesses: a placement and its successor have fewer servers.
@@ -41,8 +43,8 @@ func (id JobID) String() string { return hex.EncodeToString(id[:6]) }
 
 // Plan names the participants of one attempt. A retry needs a new Plan.
 //
-// A local job has only helpers, one target and a threshold. A job that spans groups ends in a codeword check among its members:
-// the holders (helpers and witnesses) and the targets. A plan without targets is that check alone.
+// Its members are the holders (helpers and witnesses) and the targets. Those of a local job are the 15 servers of one group.
+// Any other job ends in a codeword check among its members. A plan without targets is that check alone.
 type Plan struct {
 	Dimension int
 	// Helpers hold linearly independent shares that determine those of Targets. No share index occurs twice in the two
@@ -54,15 +56,18 @@ type Plan struct {
 	Verifiers []topology.ServerID `cbor:",omitempty"`
 	// IsReplacement makes the targets replace their unverified shares if the check allows it.
 	IsReplacement bool `cbor:",omitempty"`
-	// Threshold, in a local job, is the configuration's local repair threshold.
-	Threshold int `cbor:",omitempty"`
-	// Processors holds the processing node of each helping group, which is one of its helpers.
+
+	// AssignRoles sets the fields below.
+
+	// Processors holds, for each helping group in turn, that group's processing node of each lane.
 	Processors []topology.ServerID
-	// Dealers deal the pads and masks for data blocks.
+	// Collectors holds one server for each lane of a global job with targets.
+	Collectors []topology.ServerID `cbor:",omitempty"`
+	// Dealers deal the words from which the pads and masks for data blocks follow.
 	Dealers []topology.ServerID
 	// Relays are results of GetRelay. Each deals and receives the pads and masks for key blocks in place of the members of its index.
 	Relays []topology.ServerID `cbor:",omitempty"`
-	// IsForwarded makes each processing node pass its sum to the next of Processors, and only the last to the targets.
+	// IsForwarded, which only release 0.4.0 sets, makes each processing node pass its sums to the next one.
 	IsForwarded bool
 
 	// NewJob sets the fields below.
@@ -87,9 +92,17 @@ func (p *Plan) IsLocal() bool {
 	return !slices.ContainsFunc(members, func(member topology.ServerID) bool { return member.Group != members[0].Group })
 }
 
+// getMaxBytes returns the limit on the sum of the ranges' lengths.
+func (p *Plan) getMaxBytes() int {
+	if len(p.Targets) == 0 {
+		return MaxCheckBytes
+	}
+	return MaxJobBytes
+}
+
 // ListParticipants returns every server with a role, once, in ascending order.
 func (p *Plan) ListParticipants() []topology.ServerID {
-	servers := slices.Concat(p.ListMembers(), p.Dealers, p.Relays)
+	servers := slices.Concat(p.ListMembers(), p.Dealers, p.Processors, p.Collectors, p.Relays)
 	slices.SortFunc(servers, topology.ServerID.Compare)
 	return slices.Compact(servers)
 }
@@ -145,22 +158,14 @@ func computeHash(label string, value any) [sha256.Size]byte {
 	return sha256.Sum256(append([]byte(label), codec.Marshal(value)...))
 }
 
-// SelectProcessors returns one of helpers for each of their groups, in the order of the groups'
-// first helpers. Consecutive values of rotation select consecutive helpers of each group.
-func SelectProcessors(helpers []topology.ServerID, rotation int) []topology.ServerID {
-	var processors []topology.ServerID
-	for _, helper := range helpers {
-		if findProcessor(processors, helper.Group) < 0 {
-			members := listGroupMembers(helpers, helper.Group)
-			processors = append(processors, members[rotation%len(members)])
+// listGroups returns the groups of servers, each once, in the order of their first servers.
+func listGroups(servers []topology.ServerID) (groups []topology.GroupID) {
+	for _, server := range servers {
+		if !slices.Contains(groups, server.Group) {
+			groups = append(groups, server.Group)
 		}
 	}
-	return processors
-}
-
-// findProcessor returns the position in processors of the one in group, or -1.
-func findProcessor(processors []topology.ServerID, group topology.GroupID) int {
-	return slices.IndexFunc(processors, func(server topology.ServerID) bool { return server.Group == group })
+	return groups
 }
 
 func listGroupMembers(servers []topology.ServerID, group topology.GroupID) []topology.ServerID {

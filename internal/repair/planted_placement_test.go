@@ -32,10 +32,8 @@ func TestOneLiarCannotVerifyPlantedShares(t *testing.T) {
 	threeZones := slices.Concat(listServers(2, 0)[:14], listServers(3, 0)[:14], listServers(4, 0)[:14])
 	forged0, forged1 := listServers(0, 1), listServers(1, 1)
 	runPlan := func(plan repair.Plan) {
-		plan.Dimension, plan.Dealers = config.Dimension, listServers(2, 0)[:13]
-		if len(plan.Targets) > 0 {
-			plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
-		}
+		plan.Dimension = config.Dimension
+		plan = assignRoles(config, plan)
 		item := repair.Item{ID: written.ID, ShareLength: written.GetShareLength(), Length: written.GetShareLength()}
 		job := repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{written.Descriptor})
 		t.Log(repair.Coordinator{Client: fleet.Nodes[liar].Client}.RunJob(t.Context(), job))

@@ -50,10 +50,10 @@ type keyRoutes struct {
 
 // resolveRelays checks Plan.Relays against the signed configuration, and sets keyRoutes.
 func (p *validPlan) resolveRelays() error {
-	if p.KeyBytes == 0 || p.isLocal {
-		if len(p.Relays) > 0 {
-			return newPlanError("%d relays in a job that deals no key words", len(p.Relays))
-		}
+	if len(p.Relays) > 0 && (p.KeyBytes == 0 || p.isLocal) {
+		return newPlanError("%d relays in a job that is local or has no key block", len(p.Relays))
+	}
+	if p.KeyBytes == 0 {
 		return nil
 	}
 	relays := make(map[int]topology.ServerID, len(p.members))
@@ -80,7 +80,10 @@ func (p *validPlan) resolveRelays() error {
 // listKeyReceivers returns the receivers of the pads and of the masks of dealer, which is one of keyDealers.
 func (p *validPlan) listKeyReceivers(dealer topology.ServerID) (padReceivers, maskReceivers []topology.ServerID) {
 	dealers := p.keyDealers[:slices.Index(p.keyDealers, dealer)+1]
-	return slices.Concat(dealers, p.targetRelays), slices.Concat(dealers, p.otherRelays)
+	if !p.isLocal {
+		maskReceivers = slices.Concat(dealers, p.otherRelays)
+	}
+	return slices.Concat(dealers, p.targetRelays), maskReceivers
 }
 
 // listKeySenders returns the servers whose messages add up to the key's pad and mask at the index of receiver.

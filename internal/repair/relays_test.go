@@ -33,7 +33,8 @@ func TestAnySubsetOfRelaysRebuildsShares(t *testing.T) {
 		}
 		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
 		require.NoError(t, fleet.CheckShares(plan.Targets, written))
-		plan.Witnesses, plan.Targets, plan.Processors = slices.Concat(plan.Witnesses, plan.Targets), nil, nil
+		plan.Witnesses, plan.Targets, plan.Dealers = slices.Concat(plan.Witnesses, plan.Targets), nil, slices.Concat(plan.Dealers, plan.Collectors)
+		plan.Processors, plan.Collectors = nil, nil
 		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
 	}
 	fleet.WaitUntilIdle()
@@ -56,14 +57,14 @@ func TestFurtherPlacementNeedsOneKeyConnectionPerMember(t *testing.T) {
 	expectedLimit := dimension*(dimension-1)/2 + dimension*groupSize
 	for ordinal := range topology.GroupID(3) {
 		plan := newGlobalPlan(fleet.Config)
-		for _, servers := range [][]topology.ServerID{plan.Helpers, plan.Targets, plan.Processors} {
+		for _, servers := range [][]topology.ServerID{plan.Helpers, plan.Targets} {
 			for position := range servers {
 				servers[position].Group += 5 * ordinal
 			}
 		}
 		rand.Shuffle(len(plan.Helpers), func(a, b int) { plan.Helpers[a], plan.Helpers[b] = plan.Helpers[b], plan.Helpers[a] })
 		written := fleet.WriteSegment(dimension, shareLength, plan.Helpers)
-		job := newWholeShareJob(plan, written)
+		job := newWholeShareJob(assignRoles(fleet.Config, plan), written)
 		job.Plan.AddRelays(fleet.Config, func(topology.ServerID) bool { return true })
 		require.NoError(t, runJob(t, fleet, job))
 		require.NoError(t, fleet.CheckShares(plan.Targets, written))

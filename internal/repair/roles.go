@@ -4,78 +4,121 @@ import (
 	"context"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// A processing node sends minForwardedSumCount masked values at once, or as many as fit in forwardedBytes. Few make them
-// arrive one after the other, and more than one keeps the link busy while an acknowledgement is on its way.
-const (
-	minForwardedSumCount = 2
-	forwardedBytes       = 2 << 20
-)
+// Each role waits for all its inputs. A sum that lacked one would give a target a combination of other indexes' shares.
 
-// contributeShares reads a holder's ranges. A helper of targets then sends share + pad to its group's processing node.
-func (a *attempt) contributeShares(ctx context.Context) error {
-	a.ranges = buffer.Get(a.getJobBytes())
-	if err := a.readShares(ctx); err != nil || !a.isHelper || len(a.plan.targets) == 0 {
-		return err
-	}
-	pad, err := a.extractPad(ctx)
-	if err != nil {
-		return err
-	}
-	defer eraseBuffer(pad)
-	gf64.Add(pad.Bytes, a.ranges.Bytes)
-	processor := a.plan.Processors[findProcessor(a.plan.Processors, a.self.Group)]
-	return a.sendSymbols(ctx, KindBlindedShare, []topology.ServerID{processor}, [][]byte{pad.Bytes})
+// allocateRanges sets a.ranges, and returns its bytes followed by the zeros that fill the lanes.
+func (a *attempt) allocateRanges() (padded []byte) {
+	a.ranges = buffer.Get(max(a.getJobBytes(), a.plan.getPaddedBytes()))
+	padded, a.ranges.Bytes = a.ranges.Bytes, a.ranges.Bytes[:a.getJobBytes()]
+	clear(padded[a.getJobBytes():])
+	return padded
 }
 
-// aggregateShares combines the group's blinded shares into one masked value per target.
-func (a *attempt) aggregateShares(ctx context.Context) error {
-	plan := a.plan
-	matrix, err := plan.selectColumns(listGroupMembers(plan.helpers, a.self.Group), plan.targetIndexes)
+// contributeShares reads a holder's ranges. A helper of targets then sends each blinded lane to that lane's processing node.
+func (a *attempt) contributeShares(ctx context.Context) error {
+	plan, padded := a.plan, a.allocateRanges()
+	if err := a.readShares(ctx); err != nil || !a.isHelper || len(plan.targets) == 0 {
+		return err
+	}
+	blinded := padded
+	if a.isChecked() {
+		// The check needs the ranges.
+		storage := buffer.Get(len(padded))
+		defer storage.Release()
+		blinded = storage.Bytes
+	}
+	defer clear(blinded)
+	if err := a.addPads(ctx, blinded, padded[:plan.KeyBytes], plan.splitLanes(padded)); err != nil {
+		return err
+	}
+	messages := plan.splitMessages(blinded)
+	if plan.isLegacy {
+		messages = [][]byte{blinded[:a.getJobBytes()]}
+	}
+	return a.sendSymbols(ctx, KindBlindedShare, listGroupMembers(plan.Processors, a.self.Group), messages)
+}
+
+// addPads sets output to keys and lanes plus this server's symbols of their pads, which blinds or unblinds them.
+//
+// The key's pad is the sum of the key dealers' words. That of a lane is a row of a Cauchy matrix times the dealers' words.
+func (a *attempt) addPads(ctx context.Context, output, keys []byte, lanes [][]byte) error {
+	keySum, err := a.inboxes[KindKeyPad].wait(ctx)
 	if err != nil {
 		return err
+	}
+	dealtWords, err := a.inboxes[KindDataPad].wait(ctx)
+	if err != nil {
+		return err
+	}
+	if len(keys) > 0 {
+		copy(output, keys)
+		gf64.Add(output[:len(keys)], keySum[0])
+	}
+	if a.plan.DataBytes > 0 {
+		if a.plan.isLegacy {
+			lanes, dealtWords = addLanesToFirstWords(lanes, dealtWords)
+		}
+		mrlrc.NewExtractor(len(lanes)+len(dealtWords), len(dealtWords)).Apply(a.plan.splitLanes(output), slices.Concat(lanes, dealtWords))
+	}
+	a.inboxes[KindKeyPad].erase()
+	a.inboxes[KindDataPad].erase()
+	return nil
+}
+
+// processLane combines the group's blinded shares of one lane into masked values for the targets. It sends them to the lane's
+// collector, or in a local job to the target.
+func (a *attempt) processLane(ctx context.Context) error {
+	plan := a.plan
+	storage, _, err := a.combineBlindedShares(ctx, plan.getSumCount())
+	if err != nil {
+		return err
+	}
+	defer eraseBuffer(storage)
+	if plan.isLocal {
+		return a.sendSymbols(ctx, KindAggregate, plan.targets, [][]byte{storage.Bytes})
+	}
+	return a.sendSymbols(ctx, KindPartialSum, plan.Collectors[plan.getProcessorLane(a.self):][:1], [][]byte{storage.Bytes})
+}
+
+// combineBlindedShares returns this group's masked value for each of the first targetCount targets, and their buffer.
+func (a *attempt) combineBlindedShares(ctx context.Context, targetCount int) (*buffer.Buffer, [][]byte, error) {
+	plan := a.plan
+	matrix, err := plan.selectColumns(listGroupMembers(plan.helpers, a.self.Group), plan.config.GetShareIndexes(plan.targets[:targetCount]))
+	if err != nil {
+		return nil, nil, err
 	}
 	blindedShares, err := a.inboxes[KindBlindedShare].wait(ctx)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
-	storage, sums := allocateSlices(len(plan.targets), a.getJobBytes())
-	defer storage.Release()
+	storage, sums := allocateSlices(targetCount, len(blindedShares[0]))
 	matrix.Apply(sums, blindedShares)
 	a.inboxes[KindBlindedShare].erase()
-	return a.forwardSums(ctx, sums)
+	return storage, sums, nil
 }
 
-// forwardSums adds the previous processing node's value to each of sums as it arrives, and passes it on at once. So all
-// links of a job's path work at the same time, and a job takes about as long as one hop instead of four.
-func (a *attempt) forwardSums(ctx context.Context, sums [][]byte) error {
-	defer a.inboxes[KindPartialSum].erase()
-	sends, sendContext := errgroup.WithContext(ctx)
-	sends.SetLimit(max(minForwardedSumCount, forwardedBytes/a.getJobBytes()))
-	for position, sum := range sums {
-		partialSum, err := a.inboxes[KindPartialSum].waitForMessage(sendContext, position)
-		if err != nil {
-			// The sends borrow sums. If one has failed, err is its error.
-			_ = sends.Wait()
-			return err
-		}
-		if partialSum != nil {
-			gf64.Add(sum, partialSum)
-		}
-		receiver, delivery := a.plan.targets[position], Delivery{Job: a.id, Run: a.runID, Kind: KindAggregate}
-		if next := a.processorPosition + 1; a.plan.IsForwarded && next < len(a.plan.Processors) {
-			receiver, delivery.Kind, delivery.Position = a.plan.Processors[next], KindPartialSum, position
-		}
-		sends.Go(func() error { return a.sendMessage(sendContext, receiver, delivery, sum) })
+// collectLane adds the helping groups' masked values of one lane, and sends each target the symbols at its own index.
+func (a *attempt) collectLane(ctx context.Context) error {
+	plan := a.plan
+	total, err := a.inboxes[KindPartialSum].wait(ctx)
+	if err != nil {
+		return err
 	}
-	return sends.Wait()
+	defer a.inboxes[KindPartialSum].erase()
+	sums := splitBytes(total[0], plan.getSumCount(), len(total[0])/plan.getSumCount())
+	if plan.hasParityTarget() {
+		parity := buffer.Get(len(sums[0]))
+		defer eraseBuffer(parity)
+		gf64.Sum(parity.Bytes, sums)
+		sums = append(sums, parity.Bytes)
+	}
+	return a.sendSymbols(ctx, KindAggregate, plan.targets, sums)
 }
 
 // selectColumns returns the columns of the repair matrix for indexes that belong to helpers, in their order.
@@ -94,16 +137,20 @@ func (p *validPlan) selectColumns(helpers []topology.ServerID, indexes mrlrc.Sha
 	return gf64.NewMatrix(len(rows), len(helpers), coefficients), nil
 }
 
-// unblindShares removes the pad from the sum of the masked values.
-func (a *attempt) unblindShares(ctx context.Context) (err error) {
-	if a.ranges, err = a.extractPad(ctx); err != nil {
-		return err
-	}
-	aggregateSum, err := a.inboxes[KindAggregate].wait(ctx)
+// unblindShares removes the pads from the lanes that a target has received.
+func (a *attempt) unblindShares(ctx context.Context) error {
+	lanes, err := a.inboxes[KindAggregate].wait(ctx)
 	if err != nil {
 		return err
 	}
-	gf64.Add(a.ranges.Bytes, aggregateSum[0])
-	a.inboxes[KindAggregate].erase()
-	return nil
+	defer a.inboxes[KindAggregate].erase()
+	padded, keys := a.allocateRanges(), lanes[0][:a.plan.KeyBytes]
+	defer clear(padded[a.getJobBytes():])
+	if a.plan.isLegacy {
+		copy(padded, lanes[0])
+		lanes = a.plan.splitLanes(padded)
+	} else {
+		lanes[0] = lanes[0][len(keys):]
+	}
+	return a.addPads(ctx, padded, keys, lanes)
 }

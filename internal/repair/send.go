@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -60,7 +59,7 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 	if receiver == a.self {
 		return a.receiveMessage(a.self, &delivery, cloneToBuffer(body))
 	}
-	hasOtherSenders := delivery.Kind == KindBlindedShare || delivery.Kind == KindPackedSum
+	hasOtherSenders := delivery.Kind == KindBlindedShare && (a.plan.laneCount == 1 || a.plan.isLegacy)
 	err := a.pacer.sendFragments(ctx, receiver, body, hasOtherSenders, func(offset int, fragment []byte) transport.Message {
 		delivery.Offset, delivery.RemainingBytes = offset, len(body)-offset-len(fragment)
 		return DeliverEndpoint.NewMessage(&delivery, fragment)
@@ -73,8 +72,7 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 
 // receiveMessage puts a message or fragment into its mailbox. It takes ownership of body, also when it refuses it.
 func (a *attempt) receiveMessage(sender topology.ServerID, delivery *Delivery, body *buffer.Buffer) (err error) {
-	isParticipant := slices.Contains(a.plan.members, sender) || slices.Contains(a.plan.Dealers, sender) || slices.Contains(a.plan.Relays, sender)
-	if delivery.Kind >= kindCount || !isParticipant {
+	if delivery.Kind >= kindCount || !a.isParticipant(sender) {
 		err = errcode.New(errcode.Invalid, "unexpected repair message of kind %d from %s", delivery.Kind, sender)
 	} else {
 		err = a.runFilter.admitMessage(sender, delivery.Run)

@@ -33,7 +33,7 @@ func (p *Participant) GetStatistics() Statistics {
 		GlobalHelperJobCount: p.globalHelperJobCount.Load(), JobCount: len(p.attempts), ReservedBytes: p.reservedBytes,
 	}
 	for _, a := range p.attempts {
-		if a.processorPosition >= 0 {
+		if a.isProcessor {
 			statistics.ProcessingJobCount++
 		}
 	}

@@ -21,10 +21,10 @@ type validPlan struct {
 	helpers, targets, receivers []topology.ServerID
 	// isLocal means that the members are in one group, which cannot check them. All other jobs end in a check.
 	isLocal bool
-	// padCount is the number of pads that one symbol from every dealer yields.
-	padCount int
-	// dealtBytes is the length of a dealer's message: padCount of these cover DataBytes.
-	dealtBytes int
+	// isLegacy marks a plan in the form of the previous release; see legacy.go.
+	isLegacy bool
+	// laneLayout is zero in a plan without targets.
+	laneLayout
 
 	// members is the result of ListMembers, holders its part without targets, and memberIndexes their share indexes.
 	members, holders []topology.ServerID
@@ -63,36 +63,38 @@ func validatePlan(config *topology.Config, plan *Plan) (*validPlan, error) {
 	if rank := code.GetColumnRank(valid.helperIndexes); rank != len(plan.Helpers) {
 		return nil, newPlanError("%d helpers have rank %d; expected independent helpers", len(plan.Helpers), rank)
 	}
-	if min(plan.KeyBytes, plan.DataBytes) < 0 || plan.KeyBytes > MaxItemCount*segment.KeyBlockSize || plan.DataBytes > MaxJobBytes-plan.KeyBytes ||
+	if min(plan.KeyBytes, plan.DataBytes) < 0 || plan.KeyBytes > MaxItemCount*segment.KeyBlockSize || plan.DataBytes > plan.getMaxBytes()-plan.KeyBytes ||
 		plan.KeyBytes%segment.KeyBlockSize != 0 || plan.DataBytes%gf64.SymbolSize != 0 || plan.KeyBytes+plan.DataBytes == 0 {
-		return nil, newPlanError("%d key bytes and %d data bytes; expected whole blocks, 1 to %d bytes in all", plan.KeyBytes, plan.DataBytes, MaxJobBytes)
+		return nil, newPlanError("%d key bytes and %d data bytes; expected whole blocks, 1 to %d bytes in all", plan.KeyBytes, plan.DataBytes, plan.getMaxBytes())
 	}
 	if err := valid.resolveRelays(); err != nil {
 		return nil, err
 	}
-	if valid.isLocal {
-		return valid, valid.resolveLocalPlan()
-	}
-	return valid, valid.resolveGlobalPlan()
+	return valid, valid.resolveRoles()
 }
 
-// resolveGlobalPlan checks the processing nodes and the dealers.
-func (p *validPlan) resolveGlobalPlan() (err error) {
-	p.verifiers = slices.Concat(p.Targets, p.Verifiers)
-	if err := validateProcessors(p.Plan); err != nil {
+// resolveRoles checks the dealers, processing nodes and collectors.
+func (p *validPlan) resolveRoles() error {
+	err := p.validateServers()
+	switch {
+	case err != nil:
+	case p.isLocal && (len(p.Targets) != 1 || len(p.Witnesses)+len(p.Collectors) > 0 || p.IsReplacement):
+		err = newPlanError("one group cannot check its shares; expected one target, and no witness, collector or replacement")
+	case len(p.Targets) == 0 && len(p.Processors)+len(p.Collectors) > 0:
+		err = newPlanError("%d processing nodes and %d collectors; expected at least one target for them", len(p.Processors), len(p.Collectors))
+	case len(p.Targets) == 0:
+	case !p.isLocal && len(p.Collectors) == 0:
+		err = p.resolveLegacyPlan()
+	default:
+		err = p.resolveLanes()
+	}
+	if err != nil {
 		return err
 	}
-	if p.DataBytes == 0 {
-		if len(p.Dealers) > 0 {
-			return newPlanError("%d dealers but no data block", len(p.Dealers))
-		}
-		return nil
+	if !p.isLocal {
+		p.verifiers = slices.Concat(p.Targets, p.Verifiers)
 	}
-	if p.padCount, err = GetPadCount(p.config, p.Plan); err != nil {
-		return err
-	}
-	p.dealtBytes, p.maskDealers = getLaneWidth(p.DataBytes, p.padCount), listMaskDealers(p.config, p.Plan)
-	return nil
+	return p.resolveMaskDealers()
 }
 
 // resolveMembers checks the roles of the codeword check.
@@ -153,26 +155,6 @@ func (p *validPlan) resolveIndexes() error {
 	return nil
 }
 
-func validateProcessors(plan *Plan) error {
-	if len(plan.Targets) == 0 {
-		if len(plan.Processors) > 0 {
-			return newPlanError("%d processing nodes; expected at least one target for them", len(plan.Processors))
-		}
-		return nil
-	}
-	for position, processor := range plan.Processors {
-		if !slices.Contains(plan.Helpers, processor) || findProcessor(plan.Processors, processor.Group) != position {
-			return newPlanError("processing node %s is not a helper, or not the only one of its group", processor)
-		}
-	}
-	for _, helper := range plan.Helpers {
-		if findProcessor(plan.Processors, helper.Group) < 0 {
-			return newPlanError("helping group %s has no processing node", helper.Group)
-		}
-	}
-	return nil
-}
-
 // validateItems checks that items are the plan's, and that every key block falls under the key pad.
 func validateItems(plan *Plan, items []Item) error {
 	if len(items) > MaxItemCount || computeItemsHash(items) != plan.ItemsHash {
@@ -180,7 +162,7 @@ func validateItems(plan *Plan, items []Item) error {
 	}
 	for _, item := range items {
 		end := item.Offset + item.Length
-		if item.Offset < 0 || item.Length <= 0 || item.Length > MaxJobBytes || end < 0 || end > item.ShareLength ||
+		if item.Offset < 0 || item.Length <= 0 || item.Length > int64(plan.getMaxBytes()) || end < 0 || end > item.ShareLength ||
 			end < segment.KeyBlockSize || item.Length%gf64.SymbolSize != 0 ||
 			!segment.IsBlockStart(item.Offset) || end != item.ShareLength && !segment.IsBlockStart(end) {
 			return newPlanError("offset %d and length %d are not whole blocks of a share of %d bytes", item.Offset, item.Length, item.ShareLength)

@@ -33,9 +33,9 @@ type Config struct {
 	RandomCount int
 	// MinDimension is the lowest dimension of a new segment. 0 allows all of ListDimensions.
 	MinDimension int `cbor:",omitempty"`
-	// TrunkGuarantee hides the pads of a global repair from GetTrunkCount trunks as well; see repair.DealerRule.
+	// TrunkGuarantee hides the pads of a global repair from GetTrunkCount trunks as well; see repair.GetThreshold.
 	TrunkGuarantee bool
-	// LocalRepairThreshold is 0 for RandomCount, or half of that; see GetLocalRepairThreshold.
+	// LocalRepairThreshold is part of some configurations that release 0.4.0 signed. Only that release uses it.
 	LocalRepairThreshold int `cbor:",omitempty"`
 
 	// Groups is sorted by ID.
@@ -164,7 +164,10 @@ func (c *Config) Validate() error {
 			return errcode.New(errcode.Config, "zone %d has no group; each of the %d zones needs one", zone, c.Shape.ZoneCount)
 		}
 	}
-	return c.validateLocalRepair()
+	if c.RandomCount > c.Shape.GroupSize-2 {
+		return errcode.New(errcode.Config, "groups of %d are too small for %d random symbols", c.Shape.GroupSize, c.RandomCount)
+	}
+	return nil
 }
 
 // FindGroup returns the group with the given ID, or nil.

@@ -45,6 +45,7 @@
 - [The tail of range reads](read-tail.md)
 - [The CPU time of a rebuild](rebuild-cpu.md)
 - [The shape of a repair job](repair-jobs.md)
+- [Repair in lanes](repair-lanes.md)
 - [Pacing repair](repair-pacing.md)
 - [Planning a repair](repair-planning.md)
 - [Repair as a scavenger](repair-throttle.md)

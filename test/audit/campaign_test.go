@@ -147,10 +147,10 @@ func (c *campaign) countJobs(recorded *recording) {
 			c.counts["local jobs"]++
 		case len(job.Plan.Targets) == 0:
 			c.counts["scrub jobs"]++
-		case job.Plan.IsForwarded:
-			c.counts["forwarded global jobs"]++
+		case isLegacy(&job.Plan):
+			c.counts["legacy global jobs"]++
 		default:
-			c.counts["direct global jobs"]++
+			c.counts["global jobs"]++
 		}
 	}
 }

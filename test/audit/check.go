@@ -200,8 +200,8 @@ func (s *checkSplitter) takeSymbols(m message) ([]byte, error) {
 		part, padBytes = parts[keySecret], plan.KeyBytes
 	case repair.KindDataMask:
 	case repair.KindDataPad:
-		padCount, _ := repair.GetPadCount(part.config, plan)
-		padBytes = (plan.DataBytes/gf64.SymbolSize + padCount - 1) / padCount * gf64.SymbolSize
+		laneCount := countLanes(part.config, plan)
+		padBytes = (plan.DataBytes/gf64.SymbolSize + laneCount - 1) / laneCount * gf64.SymbolSize
 	default:
 		return m.body, nil
 	}

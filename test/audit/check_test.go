@@ -16,10 +16,9 @@ import (
 
 // drawScrubPlan returns a check of all holders of the batch, with verifiers that author observes if it can.
 func (c *campaign) drawScrubPlan(author *adversary) repair.Plan {
-	plan := c.drawPlan(directRepair, author)
-	plan.Witnesses, plan.Verifiers = slices.Concat(plan.Witnesses, plan.Targets), plan.Targets[:2]
-	plan.Targets, plan.Processors = nil, nil
-	return plan
+	plan := c.drawPlan(globalRepair, author)
+	plan.Verifiers = plan.Targets[:2]
+	return convertToCheck(plan)
 }
 
 func (c *campaign) runScrub(plan repair.Plan) {

@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -39,19 +40,19 @@ func (s *replayingSource) Fill(p []byte) error {
 	return err
 }
 
-// newLocalPlan returns a local repair of slot 14 of zone 0.
+// newLocalPlan returns a local repair of slot 14 of zone 0. Slot 0 is the processing node of its one lane, and the next ones deal.
 func (c *campaign) newLocalPlan() repair.Plan {
 	servers := c.config.ListGroupServers(c.batch[0].groups[0])
-	return repair.Plan{Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: servers[14:], Threshold: c.config.GetLocalRepairThreshold()}
+	return repair.Plan{
+		Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: servers[14:], Processors: servers[:1], Dealers: servers[1:][:c.config.RandomCount],
+	}
 }
 
-// newPadPlan returns a move of slot 14 of zone 0, in a cluster of 6 groups. Its group helps and deals, and slot 0 is the processing node.
-func (c *campaign) newPadPlan(dealerCount int) repair.Plan {
-	servers := c.config.ListGroupServers(c.batch[0].groups[0])
-	return repair.Plan{
-		Dimension: c.code.GetDimension(), Helpers: servers[:14], Targets: []topology.ServerID{{Group: 5, Slot: 14}},
-		Processors: servers[:1], Dealers: servers[:dealerCount],
-	}
+// newMovePlan is newLocalPlan with the target in group 5, in a cluster of 6 groups. The processing node is also the collector.
+func (c *campaign) newMovePlan() repair.Plan {
+	plan := c.newLocalPlan()
+	plan.Targets, plan.Collectors = []topology.ServerID{{Group: 5, Slot: 14}}, plan.Processors
+	return plan
 }
 
 func (c *campaign) addFirstSlotsAdversary(name string, serverCount int) {
@@ -61,14 +62,21 @@ func (c *campaign) addFirstSlotsAdversary(name string, serverCount int) {
 func TestControlNoBlinding(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
-	c.runRepair(c.newPadPlan(15))
+	c.runRepair(c.newMovePlan())
+	require.Equal(t, 2, c.measureLeakage()["processing node"])
+}
+
+func TestControlLocalRepairWithoutBlinding(t *testing.T) {
+	c := startFleet(t, identitytest.NewConfig(5), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
+	c.addFirstSlotsAdversary("processing node", 1)
+	c.runRepair(c.newLocalPlan())
 	require.Equal(t, 2, c.measureLeakage()["processing node"])
 }
 
 func TestControlPadReusedByRetry(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return &replayingSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
-	plan, reordered := c.newPadPlan(13), slices.Concat(c.batch[1:], c.batch[:1])
+	plan, reordered := c.newMovePlan(), slices.Concat(c.batch[1:], c.batch[:1])
 	for _, segments := range [][]*writtenSegment{c.batch, reordered} {
 		require.NoError(t, c.runJob(t.Context(), newJob(plan, segments)))
 	}
@@ -78,17 +86,17 @@ func TestControlPadReusedByRetry(t *testing.T) {
 
 func TestControlPadNotDrawnForItsJob(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
-	require.NoError(t, c.runJob(t.Context(), newJob(c.newPadPlan(15), c.batch)))
+	require.NoError(t, c.runJob(t.Context(), newJob(c.newLocalPlan(), c.batch)))
 	// This is the recording of a dealer that expands a seed, or that kept its pads from an earlier job.
 	c.waitUntilIdle()
-	delete(c.current.draws, c.getServer(0, 14))
+	delete(c.current.draws, c.getServer(0, 12))
 	c.analyseRecording()
 	require.ErrorIs(t, c.analyses.Wait(), errUnexplained)
 }
 
 func TestControlPadOnDisk(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
-	require.NoError(t, c.runJob(t.Context(), newJob(c.newPadPlan(13), c.batch)))
+	require.NoError(t, c.runJob(t.Context(), newJob(c.newMovePlan(), c.batch)))
 	c.waitUntilIdle()
 	dealer := c.getServer(0, 5)
 	recordingFS{recorder: c.recorder, server: dealer}.recordWrite(append([]byte("log"), c.current.draws[dealer][0][:8]...))
@@ -101,10 +109,10 @@ func TestControlDealerThreshold6(t *testing.T) {
 	config := identitytest.NewConfig(6)
 	config.RandomCount = 6
 	c := startFleet(t, config, nil).newEncodedCampaign(12)
-	c.addFirstSlotsAdversary("7 dealers", 7)
-	c.runRepair(c.newPadPlan(7))
+	c.addFirstSlotsAdversary("6 dealers and the processing node", 7)
+	c.runRepair(c.newMovePlan())
 	c.addGreedyAdversary("12 servers from a greedy search", 12, 0)
-	require.Equal(t, map[string]int{"7 dealers": 2, "12 servers from a greedy search": 2}, c.measureLeakage())
+	require.Equal(t, map[string]int{"6 dealers and the processing node": 2, "12 servers from a greedy search": 2}, c.measureLeakage())
 }
 
 // measureWriteLeakage returns what the shares of the last 12 slots of a zone reveal of a stripe that code encoded.
@@ -138,26 +146,20 @@ func TestControlStuckEntropySource(t *testing.T) {
 	require.Equal(t, 12, measureWriteLeakage(t, 12, stuckAfterKeySource{}))
 }
 
-// runRepairWith13Dealers runs a global repair whose 13 dealers include every processing node, and returns those.
-func (c *campaign) runRepairWith13Dealers() []topology.ServerID {
-	plan := c.drawPlan(directRepair, &adversary{})
-	plan.Dealers = slices.Clone(plan.Processors)
-	for _, helper := range plan.Helpers {
-		if len(plan.Dealers) < 13 && !slices.Contains(plan.Dealers, helper) {
-			plan.Dealers = append(plan.Dealers, helper)
-		}
-	}
+// runRepairWithOneLane runs a global repair, and returns its 12 dealers and 4 processing nodes.
+func (c *campaign) runRepairWithOneLane() []topology.ServerID {
+	plan := repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{MismatchCount: 4})
 	c.runDataJob(plan)
-	return plan.Dealers
+	return slices.Concat(plan.Dealers, plan.Processors)
 }
 
-// TestControlKeyPadAtThreshold12 takes what 13 servers learn of the stripes under the data pad, and
+// TestControlKeyPadAtThreshold12 takes what 16 servers learn of the stripes under the data pad, and
 // evaluates it for key stripes. The protocol is the same linear map whatever a stripe holds.
 func TestControlKeyPadAtThreshold12(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
-	c.addAdversaries(&adversary{name: "13 dealers", servers: c.runRepairWith13Dealers()})
+	c.addAdversaries(&adversary{name: "16 servers", servers: c.runRepairWithOneLane()})
 	_, leakedRank := c.forms[keySecret].measureLeakage(c.views[0].combinations)
-	t.Logf("13 dealers: %d of 1 key dimension leaked", leakedRank)
+	t.Logf("16 servers: %d of 1 key dimension leaked", leakedRank)
 	require.Equal(t, 1, leakedRank)
 }
 
@@ -183,8 +185,8 @@ func TestSharedFingerprintWouldLeakKey(t *testing.T) {
 	}
 	b.storeShares(segments, b.listHolders(segments[0]))
 
-	// The audit shows that the view of 13 dealers determines every data symbol, this fingerprint included.
-	c.addAdversaries(&adversary{name: "13 dealers", servers: c.runRepairWith13Dealers()})
+	// The audit shows that the view of 16 servers determines every data symbol, this fingerprint included.
+	c.addAdversaries(&adversary{name: "16 servers", servers: c.runRepairWithOneLane()})
 	learnedRank, _ := c.forms[payloadSecret].measureLeakage(c.views[0].combinations)
 	require.Equal(t, code.GetDimension(), learnedRank)
 

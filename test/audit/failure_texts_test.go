@@ -63,7 +63,7 @@ func TestFailureTexts(t *testing.T) {
 		AdjustParticipant: func(_ topology.ServerID, options *repair.Options) { options.Logger = recorded.newLogger() },
 	})
 	servers, groupSize := config.ListServers(), config.Shape.GroupSize
-	damaged, targets, dealers := servers[0], servers[len(servers)-groupSize:], servers[groupSize:][:config.RandomCount+1]
+	damaged, targets := servers[0], servers[len(servers)-groupSize:]
 	var helpers, witnesses []topology.ServerID
 	for _, server := range servers[:len(servers)-groupSize] {
 		if len(helpers) < config.Dimension && int(server.Slot) < groupSize-1 {
@@ -73,9 +73,9 @@ func TestFailureTexts(t *testing.T) {
 		}
 	}
 	plans := map[string]repair.Plan{
-		"local":  {Helpers: servers[:groupSize-1], Targets: servers[groupSize-1 : groupSize], Threshold: config.GetLocalRepairThreshold()},
-		"global": {Helpers: helpers, Witnesses: witnesses, Targets: targets, Dealers: dealers, Processors: repair.SelectProcessors(helpers, 0)},
-		"scrub":  {Helpers: helpers, Witnesses: witnesses, Verifiers: witnesses, Dealers: dealers},
+		"local":  {Helpers: servers[:groupSize-1], Targets: servers[groupSize-1 : groupSize]},
+		"global": {Helpers: helpers, Witnesses: witnesses, Targets: targets},
+		"scrub":  {Helpers: helpers, Witnesses: witnesses, Verifiers: witnesses},
 	}
 	damages := map[string]func(*repairtest.Segment){
 		"wrong fingerprint at its holder": func(s *repairtest.Segment) {
@@ -98,7 +98,7 @@ func TestFailureTexts(t *testing.T) {
 				s := fleet.WriteSegment(config.Dimension, segment.KeyBlockSize+segment.BlockSize, slices.Concat(plan.Helpers, plan.Witnesses))
 				damageShare(s)
 				item := repair.Item{ID: s.ID, ShareLength: s.GetShareLength(), Length: s.GetShareLength()}
-				job := repair.NewJob(plan, []repair.Item{item}, []segment.Descriptor{s.Descriptor})
+				job := repair.NewJob(repairtest.AssignMostLanes(config, plan, repair.RoleOptions{}), []repair.Item{item}, []segment.Descriptor{s.Descriptor})
 				require.Error(t, recorded.recordError(repair.Coordinator{Client: fleet.Nodes[targets[0]].Client}.RunJob(t.Context(), job)))
 				fleet.WaitUntilIdle()
 				// A reply to an aborted job can arrive during the next, so all earlier IDs stay public.

@@ -22,8 +22,10 @@ import (
 // more independent trials than there are unknowns, the adversary has learned that combination.
 
 const (
-	// forgedDataBytes gives a forged job 384 columns.
-	forgedDataBytes = 3 * segment.BlockSize
+	// A forged job has one lane more than the threshold, each of 256 columns.
+	forgedLaneCount = 3
+	forgedLaneBytes = 2 * segment.BlockSize
+	forgedDataBytes = forgedLaneCount * forgedLaneBytes
 	// refusalTimeout ends a run in which an honest participant waits for a message that never comes.
 	refusalTimeout = 2 * time.Second
 	leakMessage    = "the adversary learned shares of other indexes"
@@ -60,20 +62,34 @@ func (f *forgery) writeSegment(others ...topology.ServerID) *repairtest.Segment 
 	return f.fleet.WriteSegment(f.config.Dimension, segment.KeyBlockSize+forgedDataBytes, append(f.config.ListServers()[:f.config.CountShares()], others...))
 }
 
-// newPlan returns a valid repair of g00s00 from groups 1 to 4, whose slots 1 are the processing nodes.
+// newPlan returns a repair of g00s00 from groups 1 to 4. It is valid for 2 dealers that have no other role.
 func (f *forgery) newPlan(dealers ...topology.ServerID) repair.Plan {
 	plan := repair.Plan{Dimension: f.config.Dimension, Targets: []topology.ServerID{getServerID(0, 0)}, Dealers: dealers}
 	for position := range plan.Dimension {
 		plan.Helpers = append(plan.Helpers, getServerID(1+position/4, 1+position%4))
 	}
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
+	return f.assignLanes(plan)
+}
+
+// assignLanes makes the slots 1 to 3 of each helping group its processing nodes. The collectors are in the groups 10 to 12 if the
+// cluster has the trunk guarantee, and otherwise the last group's processing nodes.
+func (f *forgery) assignLanes(plan repair.Plan) repair.Plan {
+	plan.Processors = nil
+	for _, helper := range plan.Helpers {
+		if !slices.ContainsFunc(plan.Processors, isInGroup(helper.Group)) {
+			plan.Processors = append(plan.Processors, f.config.ListGroupServers(helper.Group)[1:][:forgedLaneCount]...)
+		}
+	}
+	if plan.Collectors = slices.Clone(plan.Processors[len(plan.Processors)-forgedLaneCount:]); f.config.TrunkGuarantee {
+		plan.Collectors = []topology.ServerID{getServerID(10, 0), getServerID(11, 0), getServerID(12, 0)}
+	}
 	return plan
 }
 
-// newCheckPlan returns a valid check with the helpers of newPlan, and group 0 as its witnesses.
+// newCheckPlan returns a check with the helpers of newPlan, and group 0 as its witnesses. It is valid for 3 dealers.
 func (f *forgery) newCheckPlan(dealers ...topology.ServerID) repair.Plan {
 	plan := f.newPlan(dealers...)
-	plan.Witnesses, plan.Targets, plan.Processors = f.config.ListGroupServers(0), nil, nil
+	plan.Witnesses, plan.Targets, plan.Processors, plan.Collectors = f.config.ListGroupServers(0), nil, nil, nil
 	return plan
 }
 
@@ -179,7 +195,7 @@ func (f *forgery) isVisible(m message) bool {
 		slices.Contains(f.adversary.trunks, trunk{m.receiver.Group, m.sender.Group})
 }
 
-// takeView returns the data symbols that the adversary has seen since the last call: those of whole ranges or, with isCheck,
+// takeView returns the data symbols that the adversary has seen since the last call: those of lanes or, with isCheck,
 // the masks and projections.
 func (f *forgery) takeView(isCheck bool) map[messageSlot][]uint64 {
 	view := map[messageSlot][]uint64{}
@@ -194,8 +210,8 @@ func (f *forgery) takeView(isCheck bool) map[messageSlot][]uint64 {
 			slot.kind = delivery.Kind
 		}
 		switch {
-		case !isCheck && len(body) >= forgedDataBytes:
-			body = body[:forgedDataBytes]
+		case !isCheck && len(body) >= forgedLaneBytes:
+			body = body[:len(body)/forgedLaneBytes*forgedLaneBytes]
 		case isCheck && slot.kind == repair.KindProjection && m.isRepair() && len(body) >= 2*maskBytes:
 			body = body[maskBytes : 2*maskBytes]
 		case isCheck && slot.kind == repair.KindDataMask && len(body) == maskBytes:
@@ -240,13 +256,17 @@ func (f *forgery) requireRangesSecret(segments ...*repairtest.Segment) {
 		return remaining
 	}
 	var view [][]uint64
+	const laneWidth = forgedLaneBytes / gf64.SymbolSize
 	for _, symbols := range f.takeView(false) {
-		view = append(view, removeFingerprints(symbols))
+		for vector := range slices.Chunk(symbols, laneWidth) {
+			view = append(view, removeFingerprints(vector))
+		}
 	}
-	stripes := make([][][]uint64, len(segments))
-	for position, s := range segments {
-		for _, share := range s.Shares {
-			stripes[position] = append(stripes[position], removeFingerprints(decodeSymbols(share[segment.KeyBlockSize:])))
+	stripes := make([][][]uint64, forgedLaneCount*len(segments))
+	for position := range stripes {
+		for _, share := range segments[position/forgedLaneCount].Shares {
+			symbols := decodeSymbols(share[segment.KeyBlockSize:])[position%forgedLaneCount*laneWidth:][:laneWidth]
+			stripes[position] = append(stripes[position], removeFingerprints(symbols))
 		}
 	}
 	f.requireOwnSharesOnly(view, stripes...)

@@ -26,18 +26,13 @@ var independentMutants = map[string]mutant{
 		"err = draw(masks, maskIndexes)\n",
 		"err = draw(masks, maskIndexes)\nfor index := range maskIndexes.All() { copy(masks[index][maskBytes/2:], masks[index]) }\n")),
 	"a mismatch reports unmasked projections": newMutant("TestFailureTexts", `depend on the shares`, slices.Concat(
-		newEdit("internal/repair/check.go", "\t\"errors\"\n", "\t\"errors\"\n\"crypto/subtle\"\n\"fmt\"\n"),
+		newEdit("internal/repair/check.go", "\t\"slices\"\n", "\t\"slices\"\n\"crypto/subtle\"\n\"fmt\"\n"),
 		newEdit("internal/repair/check.go", "\t\toutcome.Projections = slices.Concat(",
 			"var own [projectionBytes]byte\nsubtle.XORBytes(own[:], outcome.Projections, a.masks[:])\n"+
 				"outcome.Failure += fmt.Sprintf(\" (own projections %x)\", own)\noutcome.Projections = slices.Concat("))),
-	"local repair packs the key at threshold 12": newMutant("TestCluster/writes", unexplainedOrLeaked+`|fits no job`,
-		newEdit("internal/repair/lanes.go", "[partCount]int{config.Shape.GroupSize - 2,", "[partCount]int{config.RandomCount,")),
-	"lanes rotate from block to block": newMutant("TestLocalRepairAtThreshold6", unexplainedOrLeaked, newEdit("internal/repair/lanes.go",
-		"parts[reducedPart][lane*l.widths", "parts[reducedPart][(lane+column/l.runBytes)%laneCount*l.widths")),
 	"a scrub has 12 mask dealers": newMutant("TestScrubRevealsNothing", unexplainedOrLeaked, newEdit("internal/repair/dealers.go",
-		"if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 {",
-		"if rule.addDealer(dealer); position >= config.RandomCount && rule.getPadCount() > 0 || "+
-			"len(plan.Targets) == 0 && position+1 == config.RandomCount {")),
+		"position >= p.config.RandomCount && position >= e.getThreshold() {",
+		"position >= p.config.RandomCount && position >= e.getThreshold() || len(p.Targets) == 0 && position+1 == p.config.RandomCount {")),
 }
 
 func init() { maps.Copy(mutants, independentMutants) }

@@ -85,12 +85,11 @@ func (c *campaign) runRepair(plan repair.Plan) {
 func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
-	padMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets) + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
-	padMessageCount += len(slices.DeleteFunc(slices.Clone(plan.Relays), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) }))
-	count := padMessageCount + c.random.IntN(len(plan.Helpers)-len(plan.Processors)+1)
-	if plan.IsLocal() {
-		count = 1 + c.random.IntN(len(plan.Helpers)*(len(plan.Helpers)+1))
-	} else if c.random.IntN(3) == 0 {
+	keyMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets)
+	keyMessageCount += len(slices.DeleteFunc(slices.Clone(plan.Relays), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) }))
+	padMessageCount := keyMessageCount + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
+	count := padMessageCount + c.random.IntN((len(plan.Helpers)-1)*countLanes(c.config, &plan)+1)
+	if c.random.IntN(3) == 0 {
 		count = 1 + c.random.IntN(padMessageCount)
 	}
 	c.callAfterSymbols(count, cancel)
@@ -114,7 +113,7 @@ func (c *campaign) runRepairs(count int) {
 			c.runAbortedAttempt(c.drawPlan(shape, author))
 		}
 		c.runRepair(c.drawPlan(shape, author))
-		if shape == directRepair {
+		if i%len(repairShapes) == 1 {
 			c.runScrub(c.drawScrubPlan(author))
 		}
 		if (i+1)%100 == 0 {

@@ -10,35 +10,57 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// TestLargestJobs applies the exact analysis to a local and a global job of the largest size, the latter with the most dealers.
+// mostLanesDataBytes gives each of 15 lanes enough columns for the regression.
+const mostLanesDataBytes = 15 * segment.BlockSize
+
+// newGroupPlan returns the members of a rebuild of the batch's group in zone 4.
+func (c *campaign) newGroupPlan() repair.Plan {
+	dimension := c.code.GetDimension()
+	plan := repair.Plan{
+		Dimension: dimension, Targets: c.config.ListGroupServers(c.batch[0].groups[4]),
+		Helpers: c.listServers(dimension, func(i int) (int, int) { return i / 14, 1 + i%14 }),
+	}
+	plan.Witnesses = slices.DeleteFunc(c.listHolders(c.batch[0]), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) })
+	return plan
+}
+
+// TestLargestJobs applies the exact analysis to a local and a global job of the largest size, with the most lanes. The production
+// code assigns the roles, and the adversaries are then chosen for them.
 func TestLargestJobs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("analyses hundreds of megabytes")
 	}
-	dealerCount := selectCount(24, repair.MaxDealerCount)
-	c := startFleet(t, identitytest.NewConfig(max(5, dealerCount/15+1)), nil).newEncodedCampaign(12)
-	c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(256<<10, repair.MaxJobBytes))}
-	adversaries := slices.DeleteFunc(c.listChosenAdversaries(), func(a *adversary) bool {
-		// The key blocks do not grow with a job. The elimination of every blinded value is cubic in the number of dealers.
-		return a.target == keySecret || a.seesBlinded && dealerCount > 32
-	})
-	c.addAdversaries(adversaries...)
+	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
+	c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(2*(16<<10)*15, repair.MaxJobBytes))}
+	local := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
+	global := repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{})
+	require.Equal(t, []int{15, 15}, []int{len(local.Processors), len(global.Collectors)})
+	c.addAdversaries(
+		&adversary{name: "12 local processing nodes", servers: local.Processors[3:]},
+		&adversary{name: "11 local dealers and a processing node", servers: slices.Concat(local.Dealers[1:], local.Processors[14:])},
+		&adversary{name: "12 processing nodes of one group", servers: global.Processors[:12], seesBlinded: true},
+		&adversary{name: "12 dealers", servers: global.Dealers, seesBlinded: true},
+		&adversary{name: "12 collectors", servers: global.Collectors[3:]},
+		&adversary{name: "12 targets", servers: global.Targets[3:]},
+		&adversary{name: "4 dealers, 4 processing nodes and 4 collectors", servers: slices.Concat(global.Dealers[:4], global.Processors[:4], global.Collectors[4:8])})
 	c.keepsTranscripts = false
-	c.runDataJob(c.drawPlan(localRepair, adversaries[0]))
-
-	// All 12 deal, and each group with one of them among its helpers has it as its processing node.
-	plan, liars := c.drawPlan(forwardedRepair, adversaries[1]), adversaries[1].servers
-	moveLiarsToFront := func(servers []topology.ServerID) []topology.ServerID {
-		honest := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return slices.Contains(liars, server) })
-		return append(slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return !slices.Contains(liars, server) }), honest...)
-	}
-	plan.Processors = repair.SelectProcessors(moveLiarsToFront(plan.Helpers), 0)
-	plan.Dealers = moveLiarsToFront(c.orderServers(c.config.ListServers(), adversaries[1]))[:dealerCount]
-	c.runDataJob(plan)
+	c.runDataJob(local)
+	c.runDataJob(global)
 	c.requireSecrecy()
+}
+
+// TestThirteenLanesRevealCiphertext demonstrates a stated limit: processing nodes need no dealer once they exceed the threshold.
+func TestThirteenLanesRevealCiphertext(t *testing.T) {
+	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
+	c.batch = []*writtenSegment{c.storeRandomSegment(mostLanesDataBytes)}
+	plan := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
+	c.addAdversaries(&adversary{name: "13 processing nodes", servers: plan.Processors[:13]})
+	c.runDataJob(plan)
+	require.Equal(t, 2, c.measureLeakage()["13 processing nodes"])
 }
 
 // storeRandomSegment stores a segment whose data blocks have dataLength bytes per share, at the placement of the batch.

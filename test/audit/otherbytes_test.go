@@ -144,7 +144,7 @@ func (b *testbed) auditOtherBytes() {
 		require.NoError(b, err)
 		c := &campaign{testbed: b, code: code, batch: segments[:1]}
 		b.storeShares(c.batch, b.listHolders(segments[0]))
-		for _, shape := range []repairShape{localRepair, directRepair} {
+		for _, shape := range []repairShape{localRepair, globalRepair} {
 			plan := c.drawPlan(shape, &adversary{})
 			c.deleteShares(plan.Targets)
 			c.completeJob(plan, 0, b.waitUntilIdle)

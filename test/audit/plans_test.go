@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -15,16 +16,15 @@ type repairShape int
 
 const (
 	localRepair repairShape = iota
-	directRepair
-	forwardedRepair
+	globalRepair
 	// moveRepair has its targets in another group of their zone, if there is one.
 	moveRepair
 )
 
-var repairShapes = []repairShape{localRepair, directRepair, localRepair, forwardedRepair, moveRepair}
+var repairShapes = []repairShape{localRepair, globalRepair, localRepair, globalRepair, moveRepair}
 
-// maxPadCount keeps the lanes of a batch wide enough for the regression.
-const maxPadCount = 3
+// maxLaneCount keeps the lanes of a batch wide enough for the regression.
+const maxLaneCount = 5
 
 // orderServers shuffles servers and then, in 3 of 4 calls, moves those that author observes to the front.
 func (c *campaign) orderServers(servers []topology.ServerID, author *adversary) []topology.ServerID {
@@ -50,7 +50,7 @@ func (c *campaign) orderServers(servers []topology.ServerID, author *adversary) 
 // drawPlan returns a random plan that the participants accept. A lying coordinator chooses its own
 // plans, so every role goes preferably to the servers that author observes.
 func (c *campaign) drawPlan(shape repairShape, author *adversary) repair.Plan {
-	plan := repair.Plan{Dimension: c.code.GetDimension(), IsForwarded: shape == forwardedRepair || shape == moveRepair && c.random.IntN(2) == 0}
+	plan := repair.Plan{Dimension: c.code.GetDimension()}
 	holders := c.listHolders(c.batch[0])
 	plan.Targets = c.drawTargets(shape, c.orderServers(holders, author)[0].Group, author)
 	var targets mrlrc.ShareSet
@@ -65,22 +65,82 @@ func (c *campaign) drawPlan(shape repairShape, author *adversary) repair.Plan {
 	helpers, ok := c.code.SelectHelpers(preference, targets)
 	require.True(c, ok)
 	plan.Helpers = slices.DeleteFunc(holders, func(s topology.ServerID) bool { return !helpers.Has(c.getShareIndex(s)) })
-	if plan.IsLocal() {
-		plan.Threshold = c.config.GetLocalRepairThreshold()
-		return plan
-	}
-	if len(plan.Helpers) == plan.Dimension {
+	if !plan.IsLocal() && len(plan.Helpers) == plan.Dimension {
 		plan.Witnesses = slices.DeleteFunc(c.listHolders(c.batch[0]), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) })
 	}
-	plan.Processors, plan.Relays = repair.SelectProcessors(c.orderServers(plan.Helpers, author), 0), c.drawRelays(&plan)
-	rule, dealerCount := repair.NewDealerRule(c.config, &plan), c.config.RandomCount+1+c.random.IntN(maxPadCount)
-	for _, candidate := range c.orderServers(c.config.ListServers(), author) {
-		// Other groups deal from one slot, which bounds the number of connections.
-		isEligible := candidate.Slot == 0 || slices.Contains(author.servers, candidate) || candidate.Group == c.batch[0].groups[c.config.FindGroup(candidate.Group).Zone]
-		if len(plan.Dealers) < dealerCount && isEligible && rule.Admit(candidate) {
-			plan.Dealers = append(plan.Dealers, candidate)
-		}
+	// The roles depend on no length but this one. NewJob sets both.
+	plan.DataBytes = segment.BlockSize
+	for attemptCount := 0; attemptCount == 0 || repair.ValidatePlan(c.config, &plan) != nil; attemptCount++ {
+		require.Less(c, attemptCount, 1000, "no roles: %v", repair.ValidatePlan(c.config, &plan))
+		// More lanes than the threshold are the dangerous case, so the higher of two draws counts.
+		limit := min(maxLaneCount, c.config.Shape.GroupSize)
+		c.drawRoles(&plan, 1+max(c.random.IntN(limit), c.random.IntN(limit)), author)
 	}
+	if !plan.IsLocal() {
+		plan.Relays = c.drawRelays(&plan)
+	}
+	return plan
+}
+
+// drawRoles gives each server at most one word, and uses the fewest dealers that the production code allows. The result may be invalid.
+func (c *campaign) drawRoles(plan *repair.Plan, laneCount int, author *adversary) {
+	plan.Dealers, plan.Processors, plan.Collectors = nil, nil, nil
+	candidates := slices.DeleteFunc(c.orderServers(c.config.ListServers(), author), func(server topology.ServerID) bool {
+		// Other groups deal from one slot, which bounds the number of connections.
+		return server.Slot > 0 && !slices.Contains(author.servers, server) && !slices.Contains(plan.ListMembers(), server) &&
+			server.Group != c.batch[0].groups[c.config.FindGroup(server.Group).Zone] && !slices.ContainsFunc(plan.Helpers, isInGroup(server.Group))
+	})
+	// addServers moves candidates that satisfy isEligible to servers until that has count.
+	addServers := func(servers *[]topology.ServerID, count int, isEligible func(topology.ServerID) bool) {
+		candidates = slices.DeleteFunc(candidates, func(server topology.ServerID) bool {
+			isAdded := len(*servers) < count && isEligible(server)
+			if isAdded {
+				*servers = append(*servers, server)
+			}
+			return isAdded
+		})
+	}
+	threshold := repair.GetThreshold(c.config, plan, nil)
+	keepsThreshold := func(server topology.ServerID) bool {
+		handlers := slices.Concat(plan.Dealers, plan.Collectors, []topology.ServerID{server})
+		if plan.IsLocal() {
+			handlers = slices.DeleteFunc(handlers, isInGroup(plan.Targets[0].Group))
+		}
+		return repair.GetThreshold(c.config, plan, handlers) <= threshold
+	}
+	steps := []func(){
+		func() { addServers(&plan.Dealers, threshold, keepsThreshold) },
+		func() {
+			for _, helper := range plan.Helpers {
+				if start := len(plan.Processors); !slices.ContainsFunc(plan.Processors, isInGroup(helper.Group)) {
+					addServers(&plan.Processors, start+laneCount, isInGroup(helper.Group))
+					added := plan.Processors[start:]
+					c.random.Shuffle(len(added), func(i, j int) { added[i], added[j] = added[j], added[i] })
+				}
+			}
+		},
+		func() {
+			for lane := 0; lane < laneCount && !plan.IsLocal(); lane++ {
+				if lane < len(plan.Processors) && c.random.IntN(3) == 0 && keepsThreshold(plan.Processors[lane]) {
+					plan.Collectors = append(plan.Collectors, plan.Processors[lane])
+				}
+				addServers(&plan.Collectors, lane+1, keepsThreshold)
+			}
+		},
+	}
+	for _, step := range c.random.Perm(len(steps)) {
+		steps[step]()
+	}
+}
+
+func isInGroup(group topology.GroupID) func(topology.ServerID) bool {
+	return func(server topology.ServerID) bool { return server.Group == group }
+}
+
+// convertToCheck makes the targets of a global plan witnesses, and its first collector the last mask dealer.
+func convertToCheck(plan repair.Plan) repair.Plan {
+	plan.Witnesses, plan.Dealers = slices.Concat(plan.Witnesses, plan.Targets), slices.Concat(plan.Dealers, plan.Collectors[:1])
+	plan.Targets, plan.Processors, plan.Collectors = nil, nil, nil
 	return plan
 }
 
@@ -124,7 +184,7 @@ func (c *campaign) listChosenAdversaries() []*adversary {
 		{name: "12 servers of one group", servers: c.listServers(12, func(i int) (int, int) { return 1, 3 + i })},
 		{name: "12 dealers, helpers and processing nodes in all zones", servers: c.listServers(12, spread)},
 		{name: "5 processing nodes and 7 targets", servers: c.listServers(12, func(i int) (int, int) { return min(i, 4), 3 + i })},
-		{name: "every blinded value and 12 targets", servers: c.listServers(12, func(i int) (int, int) { return 3, i }), seesBlinded: true},
+		{name: "every projection and 12 targets", servers: c.listServers(12, func(i int) (int, int) { return 3, i }), seesBlinded: true},
 		{name: "6 servers and 6 links of their group", servers: sixOfOneGroup, links: repairLinks},
 		{name: "6 servers and 6 links to clients", servers: sixOfOneGroup, links: clientLinks},
 		{name: fmt.Sprintf("%d servers that fill zones, every blinded value", packedCount), target: keySecret, seesBlinded: true,

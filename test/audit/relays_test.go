@@ -54,7 +54,7 @@ func TestRelaysHideKeyFromTrunksOfPlacement(t *testing.T) {
 		c := startSmallCampaign(t, 20, true, func(c *campaign) {
 			var plan repair.Plan
 			for len(plan.Helpers) != c.config.Dimension || len(plan.Targets) != c.config.Shape.GroupSize {
-				plan = c.drawPlan(forwardedRepair, &adversary{})
+				plan = c.drawPlan(globalRepair, &adversary{})
 			}
 			if plan.Relays = nil; hasRelays {
 				plan.Relays = c.listRelays(&plan)
@@ -78,10 +78,10 @@ func TestControlTappedRelayLinks(t *testing.T) {
 			var plan repair.Plan
 			c := startSmallCampaign(t, 10, false, func(c *campaign) {
 				for len(plan.Helpers) != c.config.Dimension {
-					plan = c.drawPlan(directRepair, &adversary{})
+					plan = c.drawPlan(globalRepair, &adversary{})
 				}
 				if plan.Relays = c.listRelays(&plan); isScrub {
-					plan.Witnesses, plan.Targets, plan.Processors = slices.Concat(plan.Witnesses, plan.Targets), nil, nil
+					plan = convertToCheck(plan)
 				}
 				c.runScrub(plan)
 			})

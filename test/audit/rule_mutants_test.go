@@ -22,10 +22,17 @@ func disableCondition(path, operand string) []overlay.Edit {
 	return newEdit("internal/"+path, operand, "false && "+operand)
 }
 
+// substituteZeros makes the role with statement fill the empty mailboxes of kind after a timeout.
+func substituteZeros(statement, kind string) []overlay.Edit {
+	return slices.Concat(newEdit("internal/repair/roles.go", "\t\"slices\"\n", "\t\"slices\"\n\"time\"\n"),
+		newEdit("internal/repair/roles.go", statement, "time.Sleep(700 * time.Millisecond)\nbox := a.inboxes["+kind+"]\n"+
+			"for _, sender := range box.senders { _ = box.deliver(mailboxKey{sender: sender}, buffer.Wrap(make([]byte, box.messageBytes))) }\n"+statement))
+}
+
 var zeroFillingHolder = slices.Concat(
-	newEdit("internal/repair/shares.go", "checkStoredShares() error {\n", "checkStoredShares() error {\nif true { return nil }\n"),
-	newEdit("internal/repair/shares.go", "\tvar firstErr error\n", "\tvar firstErr error\nclear(a.ranges.Bytes)\n"),
-	newEdit("internal/repair/shares.go", "\treturn firstErr\n", "\treturn nil\n"))
+	newEdit("internal/repair/shares.go", "info store.Info) error {\n", "info store.Info) error {\nif true { return nil }\n"),
+	newEdit("internal/repair/shares.go", "\treads := make(", "clear(a.ranges.Bytes)\nreads := make("),
+	newEdit("internal/repair/shares.go", "cmp.Or(err, read.Err,", "cmp.Or(err,"))
 
 // ruleMutants each remove one rule of docs/repair.md, docs/scrub.md or docs/integrity.md.
 var ruleMutants = map[string]mutant{
@@ -33,17 +40,34 @@ var ruleMutants = map[string]mutant{
 		disableCondition("repair/shares.go", "info.Descriptor.Dimension != a.plan.Dimension"),
 		// Only the target makes this check, and it is the liar.
 		disableCondition("repair/validate.go", "descriptor.Dimension != job.Plan.Dimension")),
-	"rule: more dealers than the threshold": newLeakMutant("TestRuleMoreDealersThanThreshold",
-		disableCondition("repair/dealers.go", "len(plan.Dealers) <= config.RandomCount"),
-		newEdit("internal/repair/dealers.go", "threshold := r.randomCount\n", "threshold := min(r.randomCount, len(r.dealers)-1)\n")),
+	"rule: as many dealers as the threshold": newLeakMutant("TestRuleAsManyDealersAsThreshold",
+		newEdit("internal/repair/lanes.go", "len(p.Dealers) < threshold {", "len(p.Dealers) < threshold-1 {")),
 	"rule: distinct dealers": newLeakMutant("TestRuleDistinctDealers",
-		newEdit("internal/repair/dealers.go", "\tif r.dealers[dealer] {\n\t\treturn false\n", "\tfor r.dealers[dealer] {\ndealer.Slot += 16\n")),
-	"rule: signed threshold of local repair": newLeakMutant("TestRuleSignedLocalThreshold",
-		disableCondition("repair/local.go", "p.Threshold != expected")),
-	"rule: trunks raise the threshold": newLeakMutant("TestRuleDealersBehindOneTrunk",
+		disableCondition("repair/dealers.go", "slices.Contains(p.Dealers[:position], dealer)")),
+	"rule: a dealer is no processing node": newLeakMutant("TestRuleOneWordPerServer/dealer",
+		newEdit("internal/repair/lanes.go", "slices.Concat(laneServers, p.Dealers) {", "laneServers {")),
+	"rule: a server has one lane": newLeakMutant("TestRuleOneWordPerServer/collector",
+		newEdit("internal/repair/lanes.go", "word = position % p.laneCount\n", "word = 0\n")),
+	"rule: processing nodes are in their group": newLeakMutant("TestRuleProcessorsInTheirGroup",
+		newEdit("internal/repair/lanes.go", "slices.Index(groups, processors[0].Group)", "slices.Index(groups, processors[0].Group%5)"),
+		newEdit("internal/repair/plan.go", "return server.Group != group })", "return server.Group%5 != group%5 })")),
+	"rule: trunks raise the threshold": newLeakMutant("TestRuleWordsBehindOneTrunk/two_dealers$",
 		newEdit("internal/repair/dealers.go", "if config.TrunkGuarantee {", "if false {")),
+	"rule: collectors count for the threshold": newLeakMutant("TestRuleWordsBehindOneTrunk/dealer_and",
+		newEdit("internal/repair/lanes.go", "slices.Concat(p.Dealers, p.Collectors), func", "slices.Clone(p.Dealers), func")),
+	"rule: outside dealers of a local job count": newLeakMutant("TestRuleWordsBehindOneTrunk/two_dealers_of",
+		newEdit("internal/repair/lanes.go", "return p.isLocal && server.Group == p.Targets[0].Group", "return p.isLocal")),
+	"rule: collectors in the target group count": newLeakMutant("TestRuleCollectorsInTargetGroup",
+		newEdit("internal/repair/lanes.go", "return p.isLocal && server.Group", "return server.Group")),
 	"rule: trunks of witnesses count": newLeakMutant("TestRuleDealersBehindTrunkOfWitnesses",
-		newEdit("internal/repair/dealers.go", "range plan.ListMembers() {", "range slices.Concat(plan.Helpers, plan.Targets) {")),
+		newEdit("internal/repair/dealers.go", "listGroups(plan.ListMembers())", "listGroups(slices.Concat(plan.Helpers, plan.Targets))")),
+	"rule: a parity only for a whole zone": newLeakMutant("TestRuleTargetGetsOwnIndex",
+		newEdit("internal/repair/lanes.go", "return !p.isLocal && p.targetIndexes ==", "return len(p.targets) == p.config.Shape.GroupSize || p.targetIndexes ==")),
+	"rule: a processing node waits for all helpers": newLeakMutant("TestRuleWaitForAllInputs/processing",
+		substituteZeros("blindedShares, err := ", "KindBlindedShare")),
+	"rule: a collector waits for all groups": newLeakMutant("TestRuleWaitForAllInputs/collector", substituteZeros("total, err := ", "KindPartialSum")),
+	"rule: key blocks stay out of the lanes": newLeakMutant("TestRuleKeyBlocksStayOutOfLanes",
+		disableCondition("repair/plan.go", "i.Offset == 0")),
 	"rule: items match the plan": newLeakMutant("TestRuleItemsOfPlan",
 		disableCondition("repair/validate.go", "computeItemsHash(items) != plan.ItemsHash")),
 	"rule: one message per sender": newLeakMutant("TestRuleOneMessagePerSender",

@@ -55,7 +55,7 @@ func (r *forgedRun) waitForNonces() bool {
 func TestValidPlansLeakNothing(t *testing.T) {
 	f := startForgery(t, 8, getServerID(1, 1), getServerID(0, 0))
 	s := f.writeSegment()
-	f.runJob(newDataJob(f.newPlan(outsideDealers...), s), nil)
+	f.runJob(newDataJob(f.newPlan(outsideDealers[:2]...), s), nil)
 	require.True(t, slices.ContainsFunc(f.current.messages, func(m message) bool {
 		return m.receiver == getServerID(0, 0) && m.sender == getServerID(4, 1) && len(m.body) > 0
 	}), "the job did not run")
@@ -70,20 +70,117 @@ func TestValidPlansLeakNothing(t *testing.T) {
 // Ten helpers determine the target in C(10), but their combination is another symbol of a word of C(14).
 func TestRuleDimensionOfStoredShare(t *testing.T) {
 	f := startForgery(t, 8, getServerID(0, 0))
-	s, plan := f.writeSegment(), f.newPlan(outsideDealers...)
+	s, plan := f.writeSegment(), f.newPlan(outsideDealers[:2]...)
 	plan.Dimension = f.config.ListDimensions()[1]
 	plan.Helpers = plan.Helpers[:plan.Dimension]
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
+	f.runJob(newDataJob(f.assignLanes(plan), s), nil)
+	f.requireRangesSecret(s)
+}
+
+// requirePlanSecret runs plan as far as its participants allow.
+func (f *forgery) requirePlanSecret(plan repair.Plan) {
+	s := f.writeSegment()
 	f.runJob(newDataJob(plan, s), nil)
 	f.requireRangesSecret(s)
 }
 
-func TestRuleMoreDealersThanThreshold(t *testing.T) {
-	processors := []topology.ServerID{getServerID(1, 1), getServerID(2, 1)}
-	f := startForgery(t, 5, processors...)
-	s := f.writeSegment()
-	f.runJob(newDataJob(f.newPlan(processors...), s), nil)
-	f.requireRangesSecret(s)
+func TestRuleAsManyDealersAsThreshold(t *testing.T) {
+	f := startForgery(t, 8, getServerID(1, 1), outsideDealers[0])
+	f.requirePlanSecret(f.newPlan(outsideDealers[0]))
+}
+
+func TestRuleOneWordPerServer(t *testing.T) {
+	liar := getServerID(1, 1)
+	t.Run("dealer and processing node", func(t *testing.T) {
+		f := startForgery(t, 8, liar, outsideDealers[0])
+		f.requirePlanSecret(f.newPlan(liar, outsideDealers[0]))
+	})
+	t.Run("collector of another lane", func(t *testing.T) {
+		f := startForgery(t, 8, getServerID(4, 1), getServerID(4, 2))
+		plan := f.newPlan(outsideDealers[:2]...)
+		plan.Targets, plan.Collectors[0], plan.Collectors[2] = f.config.ListGroupServers(0), plan.Collectors[2], plan.Collectors[0]
+		// The collector sees combinations of group 4's helpers in a third lane. One of those is honest.
+		plan.Helpers = append(removeServer(plan.Helpers, getServerID(3, 4)), getServerID(4, 3))
+		f.requirePlanSecret(plan)
+	})
+}
+
+// The trunk between group 1 and its processing nodes shows all lanes.
+func TestRuleProcessorsInTheirGroup(t *testing.T) {
+	f := startForgery(t, 20, getServerID(19, 4))
+	f.adversary.trunks = []trunk{{1, 16}}
+	plan := f.newPlan(outsideDealers[:2]...)
+	copy(plan.Processors, f.config.ListGroupServers(16)[:forgedLaneCount])
+	f.requirePlanSecret(plan)
+}
+
+// The trunk from a helping group shows its masked values of two lanes.
+func TestRuleCollectorsInTargetGroup(t *testing.T) {
+	f := startForgery(t, 20, getServerID(19, 4))
+	f.adversary.trunks = []trunk{{0, 1}}
+	plan := f.newPlan(outsideDealers[0], getServerID(19, 4))
+	copy(plan.Collectors[1:], f.config.ListGroupServers(0))
+	f.requirePlanSecret(plan)
+}
+
+// The sum of four targets of zone 0 is the symbol of its fifth index.
+func TestRuleTargetGetsOwnIndex(t *testing.T) {
+	liar := getServerID(4, 4)
+	f := startForgery(t, 8, liar)
+	plan := f.newPlan(outsideDealers[:2]...)
+	plan.Targets = append(f.config.ListGroupServers(0)[:4], liar)
+	f.requirePlanSecret(plan)
+}
+
+// The coordinator does not run one helper, or one group's processing nodes. The target would get a partial sum of every lane.
+func TestRuleWaitForAllInputs(t *testing.T) {
+	for name, omitted := range map[string][]topology.ServerID{
+		"processing node": {getServerID(1, 4)}, "collector": {getServerID(1, 1), getServerID(1, 2), getServerID(1, 3), getServerID(1, 4)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startForgery(t, 8, getServerID(0, 0))
+			f.expectsSilence = true
+			s := f.writeSegment()
+			r := f.prepareRun(newDataJob(f.newPlan(outsideDealers[:2]...), s), nil)
+			r.startRuns(&r.request, slices.DeleteFunc(r.job.Plan.ListParticipants(), func(server topology.ServerID) bool { return slices.Contains(omitted, server) })...)
+			r.calls.Wait()
+			r.abortRun()
+			f.requireRangesSecret(s)
+		})
+	}
+}
+
+// Three servers of one index deal and process a lane of a local job. They read that lane at all indexes of the zone.
+func TestRuleKeyBlocksStayOutOfLanes(t *testing.T) {
+	const segmentCount, keySymbolCount = 10, (segment.KeyBlockSize - segment.FingerprintSize) / gf64.SymbolSize
+	liars := []topology.ServerID{getServerID(0, 1), getServerID(5, 1), getServerID(10, 1)}
+	f := startForgery(t, 11, liars...)
+	servers, ranges, stripe := f.config.ListGroupServers(0), repair.Ranges{}, make([][]uint64, f.config.CountShares())
+	for range segmentCount {
+		s := f.writeSegment()
+		ranges.AddItem(repair.Item{ID: s.ID, ShareLength: s.GetShareLength(), Length: segment.KeyBlockSize}, s.Descriptor)
+		for index, share := range s.Shares {
+			stripe[index] = append(stripe[index], decodeSymbols(share)[:keySymbolCount]...)
+		}
+	}
+	plan := repair.Plan{Dimension: f.config.Dimension, Helpers: servers[:4], Targets: servers[4:], Processors: liars[:1]}
+	job := repair.NewJob(plan, ranges.Items, ranges.Descriptors)
+	if job.Plan.DataBytes > 0 {
+		job.Plan.Dealers = liars[1:]
+	}
+	f.runJob(job, nil)
+	var view [][]uint64
+	for _, m := range joinFragments(f.takeRecording().messages) {
+		if f.isVisible(m) && m.isRepair() && len(m.body) == segmentCount*segment.KeyBlockSize {
+			var symbols []uint64
+			for block := range slices.Chunk(m.body, segment.KeyBlockSize) {
+				symbols = append(symbols, decodeSymbols(block)[:keySymbolCount]...)
+			}
+			view = append(view, symbols)
+		}
+	}
+	require.NotEmpty(t, view)
+	f.requireOwnSharesOnly(view, stripe)
 }
 
 func TestRuleDistinctDealers(t *testing.T) {
@@ -92,39 +189,26 @@ func TestRuleDistinctDealers(t *testing.T) {
 	f.requireProjectionsSecret(func() [][][]uint64 { return f.runCheck(newDataJob(plan, s), s) })
 }
 
-// At threshold 1, two slots see a combination of each helper's 4 lanes. Those are runs of 31 symbols of each block, and end
-// each message.
-func TestRuleSignedLocalThreshold(t *testing.T) {
-	const laneCount, runBytes, blockCount = 4, 31 * gf64.SymbolSize, forgedDataBytes / segment.BlockSize
-	f := startForgery(t, 5, getServerID(0, 0), getServerID(0, 1))
-	s, servers := f.writeSegment(), f.config.ListGroupServers(0)
-	f.runJob(newDataJob(repair.Plan{Dimension: f.config.Dimension, Helpers: servers[1:], Targets: servers[:1], Threshold: 1}, s), nil)
-	var view [][]uint64
-	for _, m := range joinFragments(f.takeRecording().messages) {
-		if m.isRepair() && len(m.body) >= blockCount*runBytes && f.isVisible(m) {
-			view = append(view, decodeSymbols(m.body[len(m.body)-blockCount*runBytes:]))
-		}
-	}
-	lanes := make([][][]uint64, laneCount)
-	for lane := range lanes {
-		for _, share := range s.Shares[:len(servers)] {
-			var symbols []uint64
-			for block := range slices.Chunk(share[segment.KeyBlockSize:], segment.BlockSize) {
-				symbols = append(symbols, decodeSymbols(block[lane*runBytes:][:runBytes])...)
-			}
-			lanes[lane] = append(lanes[lane], symbols)
-		}
-	}
-	f.requireOwnSharesOnly(view, lanes...)
-}
-
-func TestRuleDealersBehindOneTrunk(t *testing.T) {
-	processor := getServerID(1, 1)
-	f := startForgery(t, 20, processor)
-	f.adversary.trunks = []trunk{{1, 19}}
-	s := f.writeSegment()
-	f.runJob(newDataJob(f.newPlan(processor, getServerID(19, 0), getServerID(19, 1)), s), nil)
-	f.requireRangesSecret(s)
+func TestRuleWordsBehindOneTrunk(t *testing.T) {
+	t.Run("two dealers", func(t *testing.T) {
+		f := startForgery(t, 20, getServerID(1, 1))
+		f.adversary.trunks = []trunk{{1, 19}}
+		f.requirePlanSecret(f.newPlan(getServerID(19, 0), getServerID(19, 1)))
+	})
+	t.Run("dealer and collector", func(t *testing.T) {
+		f := startForgery(t, 20, getServerID(18, 1))
+		f.adversary.trunks = []trunk{{0, 12}}
+		f.requirePlanSecret(f.newPlan(getServerID(18, 1), getServerID(12, 1)))
+	})
+	t.Run("two dealers of a local job", func(t *testing.T) {
+		f := startForgery(t, 20, getServerID(0, 1))
+		f.adversary.trunks = []trunk{{0, 5}}
+		servers := f.config.ListGroupServers(0)
+		f.requirePlanSecret(repair.Plan{
+			Dimension: f.config.Dimension, Helpers: servers[1:], Targets: servers[:1],
+			Processors: servers[1:][:forgedLaneCount], Dealers: f.config.ListGroupServers(5)[:2],
+		})
+	})
 }
 
 // The trunk between two groups of one zone shows the masks of both dealers at the index of their witnesses.
@@ -141,23 +225,23 @@ func TestRuleDealersBehindTrunkOfWitnesses(t *testing.T) {
 func TestRuleItemsOfPlan(t *testing.T) {
 	f := startForgery(t, 8, getServerID(0, 0))
 	s, other := f.writeSegment(), f.writeSegment()
-	job := newDataJob(f.newPlan(outsideDealers...), s)
+	job := newDataJob(f.newPlan(outsideDealers[:2]...), s)
 	forged := *newDataJob(job.Plan, other)
 	forged.Plan = job.Plan
 	f.runJob(job, map[topology.ServerID]*repair.Job{getServerID(2, 2): &forged})
 	f.requireRangesSecret(s, other)
 }
 
-// One dealer sends a helper the pads of all three, and is its processing node.
+// One dealer sends a helper the words of both, and its accomplice is a processing node.
 func TestRuleOneMessagePerSender(t *testing.T) {
-	liar, helper := getServerID(1, 1), getServerID(1, 2)
-	f := startForgery(t, 8, liar)
+	helper := getServerID(1, 2)
+	f := startForgery(t, 8, outsideDealers[0], getServerID(1, 1))
 	f.expectsSilence = true
 	s := f.writeSegment()
-	r := f.prepareRun(newDataJob(f.newPlan(liar, outsideDealers[0], outsideDealers[1]), s), nil)
+	r := f.prepareRun(newDataJob(f.newPlan(outsideDealers[:2]...), s), nil)
 	delivery := &repair.Delivery{Job: r.request.Job, Run: r.request.ComputeID(), Kind: repair.KindDataPad}
 	for range r.job.Plan.Dealers {
-		_, _ = f.coordinator.Call(t.Context(), helper, repair.DeliverEndpoint.NewMessage(delivery, make([]byte, forgedDataBytes+maskBytes)))
+		_, _ = f.coordinator.Call(t.Context(), helper, repair.DeliverEndpoint.NewMessage(delivery, make([]byte, forgedLaneBytes+maskBytes)))
 	}
 	r.startRuns(&r.request, helper)
 	r.calls.Wait()
@@ -182,11 +266,10 @@ func TestRuleFreshDrawsInReplayedPlan(t *testing.T) {
 // newPlanWithOutsider returns a move of share 0 to g05s00, whose helper g05s02 has no share.
 func (f *forgery) newPlanWithOutsider() repair.Plan {
 	plan := repair.Plan{
-		Dimension: f.config.Dimension, Targets: []topology.ServerID{getServerID(5, 0)}, Dealers: f.config.ListGroupServers(1)[:3],
+		Dimension: f.config.Dimension, Targets: []topology.ServerID{getServerID(5, 0)}, Dealers: f.config.ListGroupServers(1)[:2],
 		Helpers: []topology.ServerID{getServerID(0, 1), getServerID(5, 2), getServerID(0, 3), getServerID(0, 4)},
 	}
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
-	return plan
+	return f.assignLanes(plan)
 }
 
 func TestRuleHelperHasShare(t *testing.T) {

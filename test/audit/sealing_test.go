@@ -11,6 +11,8 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 )
 
 // auditSealing covers streams of several batches and every role of segment. It also decrypts each chunk with
@@ -38,11 +40,7 @@ func (b *testbed) auditSealing() {
 			c.batch = []*writtenSegment{s}
 		}
 	}
-	const padCount = 8
-	author := c.views[0].adversary
-	plan := c.drawPlan(directRepair, author)
-	plan.Dealers = c.orderServers(c.listHolders(c.batch[0]), author)[:c.config.RandomCount+padCount]
-	c.runDataJob(plan)
+	c.runDataJob(repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{}))
 	c.requireSecrecy()
 }
 

@@ -6,22 +6,49 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // TestSmallCodeWithDealersThatShareTrunks audits the plans for a cluster in which no group is without a receiver, so
-// that a trunk exposes several dealers. The threshold of 2 covers one server and one trunk.
+// that a trunk exposes several words. The threshold of 2 covers one server and one trunk.
 func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
 	c := startSmallCampaign(t, 5, true, func(c *campaign) {
-		for _, shape := range []repairShape{directRepair, forwardedRepair, directRepair} {
-			plan := c.drawPlan(shape, &adversary{})
-			plan.Dealers = repair.SelectDealers(c.config, &plan, c.orderServers(c.config.ListServers(), &adversary{}), 1)
-			padCount, err := repair.GetPadCount(c.config, &plan)
-			require.NoError(t, err)
-			require.Greater(t, len(plan.Dealers)-padCount, c.config.RandomCount, "no trunk exposes two dealers")
+		for variation := range uint64(3) {
+			plan := c.newSmallGroupPlan()
+			plan = repairtest.AssignMostLanes(c.config, plan, repair.RoleOptions{Variation: variation})
+			require.Greater(t, len(plan.Dealers), c.config.RandomCount, "no trunk exposes two words")
 			c.runRepair(plan)
 		}
 	})
+	c.requireNoLeakageToPairs()
+}
+
+// Until the upgrade has ended, plans have the form of release 0.4.0, whose coordinators also forward the sums.
+func TestSmallCodeWithLegacyPlans(t *testing.T) {
+	config := newTinyConfig(11, true)
+	config.CatalogFormat = 4
+	c := runSmallCampaign(t, config, func(c *campaign) {
+		for variation := range uint64(4) {
+			plan := repairtest.AssignMostLanes(c.config, c.newSmallGroupPlan(), repair.RoleOptions{Variation: variation})
+			plan.IsForwarded = variation%2 == 0
+			c.runRepair(plan)
+		}
+	})
+	require.Equal(t, 4, c.counts["legacy global jobs"])
+	c.requireNoLeakageToPairs()
+}
+
+// newSmallGroupPlan returns the members of a rebuild of zone 4 from zones 0 to 2, with zone 3 as witnesses.
+func (c *campaign) newSmallGroupPlan() repair.Plan {
+	return repair.Plan{
+		Dimension: c.code.GetDimension(), Targets: c.config.ListGroupServers(c.batch[0].groups[4]), Witnesses: c.config.ListGroupServers(c.batch[0].groups[3]),
+		Helpers: c.listServers(c.code.GetDimension(), func(i int) (int, int) { return i / 3, i % 3 }),
+	}
+}
+
+// requireNoLeakageToPairs checks every server together with each other server and each trunk.
+func (c *campaign) requireNoLeakageToPairs() {
 	var adversaries []*adversary
 	servers := c.config.ListServers()
 	for position, server := range servers {

@@ -13,14 +13,22 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// startSmallCampaign runs repairs on a code with 5 zones of 4 slots, dimension 9 and 2 random symbols.
-func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool, runRepairs func(*campaign)) *campaign {
+// newTinyConfig returns a code with 5 zones of 4 slots, dimension 9 and 2 random symbols.
+func newTinyConfig(groupCount int, hasTrunkGuarantee bool) *topology.Config {
 	config := identitytest.NewConfig(groupCount)
 	config.Shape.GroupSize, config.Dimension, config.RandomCount, config.TrunkGuarantee = 4, 9, 2, hasTrunkGuarantee
 	for i := range config.Groups {
 		config.Groups[i].Addresses = config.Groups[i].Addresses[:config.Shape.GroupSize]
 	}
 	config.InitialVoters = config.SelectInitialVoters()
+	return config
+}
+
+func startSmallCampaign(t *testing.T, groupCount int, hasTrunkGuarantee bool, runRepairs func(*campaign)) *campaign {
+	return runSmallCampaign(t, newTinyConfig(groupCount, hasTrunkGuarantee), runRepairs)
+}
+
+func runSmallCampaign(t *testing.T, config *topology.Config, runRepairs func(*campaign)) *campaign {
 	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
 	c.addAdversaries(&adversary{name: "no server"})
 	runRepairs(c)

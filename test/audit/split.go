@@ -11,7 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// lane is a run of consecutive stripes that a job blinds with one pad. Column i of every vector of
+// lane is a run of consecutive stripes that a job blinds with one pad, or its key blocks. Column i of every vector of
 // the lane's width belongs to stripe i of each lane.
 type lane struct {
 	kind secretKind
@@ -25,8 +25,8 @@ type sentVector struct {
 	symbols          []uint64
 	// form is set by recoverForms.
 	form linearForm
-	// isLocal is set in a local job, which has no blinded values.
-	isLocal bool
+	// isLane is set for data symbols under the pads of lanes, of which the adversary must not see all.
+	isLane bool
 }
 
 // transcript is the part of a recording whose vectors have one width. The audit assumes only how
@@ -49,7 +49,49 @@ type drawnVector struct {
 type bodyPart struct {
 	transcript *transcript
 	length     int
-	isLocal    bool
+	isLane     bool
+}
+
+// bodyLayout holds the parts from which a job's bodies are put together. Each has at most one, apart from lanes.
+type bodyLayout struct {
+	plan       *repair.Plan
+	key, lanes []bodyPart
+}
+
+// isLegacy reports whether plan has the form of release 0.4.0, in which one message carries all lanes.
+func isLegacy(plan *repair.Plan) bool { return !plan.IsLocal() && len(plan.Collectors) == 0 }
+
+// countLanes is right for a plan with targets. The linear forms do not fit unless the participants used the same count.
+func countLanes(config *topology.Config, plan *repair.Plan) int {
+	switch {
+	case plan.IsLocal():
+		return len(plan.Processors)
+	case isLegacy(plan):
+		return max(1, len(plan.Dealers)-repair.GetThreshold(config, plan, plan.Dealers))
+	default:
+		return len(plan.Collectors)
+	}
+}
+
+// listParts returns the parts that a body of kind consists of, or repeats for each target.
+func (l *bodyLayout) listParts(kind repair.Kind, m *message) []bodyPart {
+	oneLane := l.lanes[:min(1, len(l.lanes))]
+	laneServer := m.sender
+	if kind == repair.KindBlindedShare {
+		laneServer = m.receiver
+	}
+	switch {
+	case kind == repair.KindKeyPad:
+		return l.key
+	case kind == repair.KindDataPad:
+		return oneLane
+	case isLegacy(l.plan):
+		return slices.Concat(l.key, l.lanes)
+	case slices.Index(slices.Concat(l.plan.Processors, l.plan.Collectors), laneServer)%countLanes(nil, l.plan) == 0:
+		return slices.Concat(l.key, oneLane)
+	default:
+		return oneLane
+	}
 }
 
 // splitter cuts the repair messages of a recording into transcripts.
@@ -57,8 +99,7 @@ type splitter struct {
 	config      *topology.Config
 	segments    map[segment.ID]*writtenSegment
 	transcripts map[int]*transcript
-	// bodyParts maps the symbol count of a body to its parts.
-	bodyParts map[int][]bodyPart
+	layouts     map[repair.JobID]*bodyLayout
 }
 
 // listJobs returns the jobs that were prepared in messages, with their items.
@@ -86,7 +127,7 @@ func listJobs(messages []message) ([]*repair.Job, error) {
 // splitRecording returns the transcripts of r by width. It fails if a repair message has a body that
 // belongs to none.
 func splitRecording(config *topology.Config, segments map[segment.ID]*writtenSegment, r *recording) (map[int]*transcript, error) {
-	s := &splitter{config, segments, map[int]*transcript{}, map[int][]bodyPart{}}
+	s := &splitter{config, segments, map[int]*transcript{}, map[repair.JobID]*bodyLayout{}}
 	jobs, err := listJobs(r.messages)
 	if err != nil {
 		return nil, err
@@ -99,16 +140,8 @@ func splitRecording(config *topology.Config, segments map[segment.ID]*writtenSeg
 	// sentWidths maps the first symbol of each sent vector to its transcript's width.
 	sentWidths := map[uint64]int{}
 	for _, m := range r.messages {
-		if !m.isRepair() || len(m.body) == 0 {
-			continue
-		}
-		symbols := decodeSymbols(m.body)
-		if s.bodyParts[len(symbols)] == nil || len(m.body)%gf64.SymbolSize != 0 {
+		if m.isRepair() && len(m.body) > 0 && !s.addVectors(&m, sentWidths) {
 			return nil, fmt.Errorf("%s sent a repair body of %d bytes that fits no job", m.sender, len(m.body))
-		}
-		for _, part := range s.bodyParts[len(symbols)] {
-			part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length], isLocal: part.isLocal})
-			sentWidths[symbols[0]], symbols = part.transcript.width, symbols[part.length:]
 		}
 	}
 	for server, draws := range r.draws {
@@ -117,6 +150,24 @@ func splitRecording(config *topology.Config, segments map[segment.ID]*writtenSeg
 		}
 	}
 	return s.transcripts, nil
+}
+
+// addVectors cuts the body of m, and reports whether it fits its job.
+func (s *splitter) addVectors(m *message, sentWidths map[uint64]int) bool {
+	delivery, err := repair.DeliverEndpoint.DecodeRequest(m.header)
+	if m.method != repair.DeliverEndpoint.Method || m.isResponse || err != nil || s.layouts[delivery.Job] == nil || len(m.body)%gf64.SymbolSize != 0 {
+		return false
+	}
+	parts, symbols := s.layouts[delivery.Job].listParts(delivery.Kind, m), decodeSymbols(m.body)
+	for position := 0; len(symbols) > 0; position++ {
+		if len(parts) == 0 || len(symbols) < parts[position%len(parts)].length {
+			return false
+		}
+		part := parts[position%len(parts)]
+		part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length], isLane: part.isLane})
+		sentWidths[symbols[0]], symbols = part.transcript.width, symbols[part.length:]
+	}
+	return true
 }
 
 // collectJobShares returns the symbols of a job's ranges, by kind and share index.
@@ -142,77 +193,15 @@ func (s *splitter) addJob(job *repair.Job) error {
 	if err != nil || len(job.Plan.Targets) == 0 {
 		return err
 	}
-	if job.Plan.IsLocal() {
-		return s.addLocalJob(job, shares)
-	}
-	keyParts := s.addLanes(keySecret, shares[keySecret], 1)
-	// A job without data blocks has no dealers. The linear forms do not fit unless the participants used the same count.
-	padCount, _ := repair.GetPadCount(s.config, &job.Plan)
-	dataParts := s.addLanes(payloadSecret, shares[payloadSecret], padCount)
-	return s.addBodies(keyParts, dataParts[:min(1, len(dataParts))], slices.Concat(keyParts, dataParts))
-}
-
-// addLocalJob cuts shares into the lanes of docs/secrecy.md. A message has one lane's width of each part.
-func (s *splitter) addLocalJob(job *repair.Job, shares [secretKindCount][][]uint64) error {
-	groupSize, standard := s.config.Shape.GroupSize, shares[payloadSecret]
-	var reduced [][]uint64
-	if job.Plan.Threshold < s.config.RandomCount {
-		standard, reduced = splitReducedSymbols(job, standard, groupSize-job.Plan.Threshold)
-	}
-	var body []bodyPart
-	for _, lanes := range [][]bodyPart{
-		s.addLanes(keySecret, shares[keySecret], 2), s.addLanes(payloadSecret, standard, groupSize-s.config.RandomCount),
-	} {
-		body = append(body, lanes[:min(1, len(lanes))]...)
-	}
-	if len(reduced) > 0 && len(reduced[0]) > 0 {
-		body = append(body, s.addLanes(payloadSecret, reduced, groupSize-job.Plan.Threshold)[0])
-	}
-	for position := range body {
-		body[position].isLocal = true
-	}
-	return s.addBodies(body)
-}
-
-// splitReducedSymbols returns the symbols of data that keep the standard threshold, and the others lane by lane.
-func splitReducedSymbols(job *repair.Job, data [][]uint64, laneCount int) (standard, reduced [][]uint64) {
-	const blockWidth = segment.BlockSize / gf64.SymbolSize
-	runWidth := (blockWidth - 2) / laneCount
-	for _, symbols := range data {
-		var rest []uint64
-		lanes := make([][]uint64, laneCount)
-		for _, item := range job.Items {
-			width := int(item.Offset+item.Length-max(item.Offset, segment.KeyBlockSize)) / gf64.SymbolSize
-			for block := range slices.Chunk(symbols[:width], blockWidth) {
-				for lane := 0; lane < laneCount && len(block)+lane*runWidth == blockWidth; lane++ {
-					lanes[lane], block = append(lanes[lane], block[:runWidth]...), block[runWidth:]
-				}
-				rest = append(rest, block...)
-			}
-			symbols = symbols[width:]
-		}
-		standard, reduced = append(standard, rest), append(reduced, slices.Concat(lanes...))
-	}
-	return standard, reduced
-}
-
-// addBodies records the parts of each of a job's kinds of body.
-func (s *splitter) addBodies(bodies ...[]bodyPart) error {
-	for _, parts := range bodies {
-		length := 0
-		for _, part := range parts {
-			length += part.length
-		}
-		if existing := s.bodyParts[length]; existing != nil && !slices.Equal(existing, parts) {
-			return fmt.Errorf("a body of %d symbols is ambiguous between two jobs", length)
-		}
-		s.bodyParts[length] = parts
+	s.layouts[job.Plan.ComputeID()] = &bodyLayout{
+		plan: &job.Plan, key: s.addLanes(keySecret, shares[keySecret], 1, false),
+		lanes: s.addLanes(payloadSecret, shares[payloadSecret], countLanes(s.config, &job.Plan), !isLegacy(&job.Plan)),
 	}
 	return nil
 }
 
-// addLanes cuts shares into laneCount lanes, of which the last may be shorter, and returns their parts of a body.
-func (s *splitter) addLanes(kind secretKind, shares [][]uint64, laneCount int) (parts []bodyPart) {
+// addLanes cuts shares into laneCount lanes, and returns their parts of a body. With isPadded, zeros fill the last one.
+func (s *splitter) addLanes(kind secretKind, shares [][]uint64, laneCount int, isPadded bool) (parts []bodyPart) {
 	length := len(shares[0])
 	for start := 0; start < length; {
 		width := (length + laneCount - 1) / laneCount
@@ -221,9 +210,13 @@ func (s *splitter) addLanes(kind secretKind, shares [][]uint64, laneCount int) (
 		}
 		t, added, end := s.transcripts[width], lane{kind: kind}, min(start+width, length)
 		for _, share := range shares {
-			added.shares = append(added.shares, share[start:end])
+			symbols := share[start:end]
+			if isPadded && len(symbols) < width {
+				symbols = slices.Concat(symbols, make([]uint64, width-len(symbols)))
+			}
+			added.shares = append(added.shares, symbols)
 		}
-		t.lanes, parts = append(t.lanes, added), append(parts, bodyPart{transcript: t, length: end - start})
+		t.lanes, parts = append(t.lanes, added), append(parts, bodyPart{t, len(added.shares[0]), isPadded})
 		start = end
 	}
 	return parts

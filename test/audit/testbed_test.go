@@ -40,7 +40,7 @@ const (
 	waitTimeout     = 3 * time.Minute
 	maxAttemptCount = 10
 	// batchSegmentCount and fileSize give a job enough columns to identify every coefficient: 160 for
-	// the key blocks, and at least 203 for each of up to 3 data lanes.
+	// the key blocks, and at least 122 for each of up to 5 lanes.
 	batchSegmentCount = 32
 	fileSize          = 5700
 )
@@ -61,7 +61,7 @@ type testbed struct {
 	allSegments map[segment.ID]*writtenSegment
 }
 
-// startCluster starts whole servers, with automatic repair paused. Every second group plans forwarded jobs.
+// startCluster starts whole servers, with automatic repair paused.
 func startCluster(t *testing.T, groupCount int) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), allSegments: map[segment.ID]*writtenSegment{}}
 	metricsPort, releasePorts, err := devcluster.FindFreePorts(1)
@@ -77,7 +77,7 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 			if id == (topology.ServerID{Group: 4, Slot: 14}) {
 				settings.MetricsAddress = b.metricsAddress
 			}
-			settings.RepairCPUShare, settings.DirectAggregation = 1, id.Group%2 != 0
+			settings.RepairCPUShare = 1
 		},
 	})
 	b.config = b.cluster.Session.Credentials.GetConfig()

@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 )
 
 // writeSeeds holds the results of crypto/rand that could be the seed of a segment.WriteKey and that match no segment yet.
@@ -62,10 +63,10 @@ func TestControlShareWithoutToken(t *testing.T) {
 	}
 	c.storeShares([]*writtenSegment{planted}, outsiders[exposedSlot+1:])
 	plan := repair.Plan{
-		Dimension: c.code.GetDimension(), Targets: outsiders[:1], Dealers: c.config.ListGroupServers(s.groups[1])[:13],
+		Dimension: c.code.GetDimension(), Targets: outsiders[:1],
 		Helpers: append(slices.Clone(outsiders[exposedSlot+1:]), c.config.ListGroupServers(s.groups[0])[exposedSlot]),
 	}
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
+	plan = repairtest.AssignMostLanes(c.config, plan, repair.RoleOptions{})
 	require.NoError(t, c.runJob(t.Context(), newJob(plan, c.batch[:1])))
 
 	received := make([]byte, len(s.shares[0]))

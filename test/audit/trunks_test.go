@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -36,6 +37,8 @@ func TestTrunks(t *testing.T) {
 		&adversary{name: "6 dealers, 6 trunks from dealers to one group", servers: dealers[:6], trunks: dealerTrunks, seesBlinded: true},
 		&adversary{name: "6 targets, 6 trunks from dealers to their group", servers: sixTargets, trunks: dealerTrunks, seesBlinded: true},
 		&adversary{name: "6 targets, 6 trunks within the placement", servers: sixTargets, trunks: helperTrunks},
+		&adversary{name: "6 servers of a helping group, 6 trunks from it to dealers and collectors", trunks: dealerTrunks,
+			servers: c.listServers(6, func(i int) (int, int) { return 1, 9 + i })},
 	)
 	c.runRepairs(5)
 	c.addGreedyAdversary("6 servers and 6 trunks from a greedy search", 6, 6)
@@ -54,10 +57,7 @@ func TestTrunksCanRevealDegradedKey(t *testing.T) {
 	config.Dimension = 40
 	c := startFleet(t, config, nil).newEncodedCampaign(config.RandomCount)
 	plan := repair.Plan{Dimension: 40, Targets: config.ListGroupServers(c.batch[0].groups[3]), Helpers: c.listServers(40, func(i int) (int, int) { return i / 14, i % 14 })}
-	plan.Processors = repair.SelectProcessors(plan.Helpers, 0)
-	for _, group := range config.Groups[5:18] {
-		plan.Dealers = append(plan.Dealers, topology.ServerID{Group: group.ID})
-	}
+	plan = repairtest.AssignMostLanes(config, plan, repair.RoleOptions{MismatchCount: 2})
 	var trunks []trunk
 	for second := range 4 {
 		for first := range second {

@@ -22,7 +22,7 @@ type adversary struct {
 	servers []topology.ServerID
 	links   []link
 	trunks  []trunk
-	// seesBlinded adds every message of a global job that depends on a share: blinded shares, sums and projections.
+	// seesBlinded adds every message that depends on a share, apart from the lanes: blinded key blocks, their sums, and projections.
 	seesBlinded bool
 }
 
@@ -49,7 +49,7 @@ func (a *adversary) listVisibleForms(t *transcript) []linearForm {
 	}
 	var forms []linearForm
 	for _, v := range t.vectors {
-		if servers[v.sender] || servers[v.receiver] || a.seesBlinded && !v.isLocal && v.form.dependsOnShares() ||
+		if servers[v.sender] || servers[v.receiver] || a.seesBlinded && !v.isLane && v.form.dependsOnShares() ||
 			slices.Contains(a.links, link{v.sender, v.receiver}) || slices.Contains(a.links, link{v.receiver, v.sender}) ||
 			slices.Contains(a.trunks, trunk{v.sender.Group, v.receiver.Group}) || slices.Contains(a.trunks, trunk{v.receiver.Group, v.sender.Group}) {
 			forms = append(forms, v.form)
@@ -66,8 +66,6 @@ type observation struct {
 	// exposure guides the greedy search: the known dimensions of all draws, plus the
 	// visible vectors that depend on shares.
 	exposure int
-	// laneCombinations holds the same combinations undivided, in the variables laneIndex*shareCount + shareIndex.
-	laneCombinations [][]uint64
 }
 
 // observeTranscript eliminates the randomness from the adversary's view of t. It first eliminates
@@ -99,8 +97,7 @@ func (a *adversary) observeTranscript(config *topology.Config, t *transcript) (r
 	}
 	result.exposure += len(mixed)
 	shareCount := config.CountShares()
-	result.laneCombinations = eliminateDraws(mixed, known, len(t.lanes)*shareCount)
-	for _, combination := range result.laneCombinations {
+	for _, combination := range eliminateDraws(mixed, known, len(t.lanes)*shareCount) {
 		for laneIndex, l := range t.lanes {
 			if part := combination[laneIndex*shareCount:][:shareCount]; l.kind == a.target && !isZero(part) {
 				result.combinations = append(result.combinations, part)

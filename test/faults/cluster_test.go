@@ -46,8 +46,7 @@ var campaignTiming = topology.Timing{
 type variant struct {
 	GroupCount int
 	// HasHooks runs the servers as faultnode processes, and not as the production binary on the real disk.
-	HasHooks    bool
-	IsForwarded bool
+	HasHooks bool
 	// IsPaced keeps the repair budget of `coset dev`. Otherwise repair may use a core on each server.
 	IsPaced bool
 }
@@ -82,7 +81,6 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 	require.NoError(test, os.Setenv("GOMAXPROCS", "2"))
 	options := devcluster.Options{
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
-		ServerSettings: map[string]any{"direct_aggregation": !variant.IsForwarded},
 	}
 	if !variant.IsPaced {
 		options.ServerSettings["repair_cpu_share"] = 1.0

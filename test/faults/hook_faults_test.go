@@ -87,9 +87,9 @@ type repairStep struct {
 }
 
 // listRepairSteps returns the moments before each role sends or handles each message of a global repair.
-func (c *faultCluster) listRepairSteps() []repairStep {
+func listRepairSteps() []repairStep {
 	prepare, run, deliver := repair.PrepareEndpoint.Method, repair.RunEndpoint.Method, repair.DeliverEndpoint.Method
-	steps := []repairStep{
+	return []repairStep{
 		{"coordinator requests connections", hook.Step{Method: repair.ConnectEndpoint.Method, IsOutgoing: true}},
 		{"participant opens connections", hook.Step{Method: repair.ConnectEndpoint.Method}},
 		{"coordinator prepares", hook.Step{Method: prepare, IsOutgoing: true}},
@@ -103,17 +103,13 @@ func (c *faultCluster) listRepairSteps() []repairStep {
 		{"helper or target receives a pad", hook.Step{Method: deliver, Kind: repair.KindDataPad}},
 		{"helper sends its blinded share", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindBlindedShare}},
 		{"processing node receives a blinded share", hook.Step{Method: deliver, Kind: repair.KindBlindedShare}},
-		{"processing node sends an aggregate", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindAggregate}},
+		{"processing node sends its sums", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindPartialSum}},
+		{"collector receives sums", hook.Step{Method: deliver, Kind: repair.KindPartialSum}},
+		{"collector or processing node sends an aggregate", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindAggregate}},
 		{"target receives an aggregate", hook.Step{Method: deliver, Kind: repair.KindAggregate}},
 		{"participant reports its outcome", hook.Step{Method: run, IsOutgoing: true, IsResponse: true}},
 		{"coordinator receives an outcome", hook.Step{Method: run, IsResponse: true}},
 	}
-	if c.IsForwarded {
-		steps = append(steps,
-			repairStep{"processing node forwards a sum", hook.Step{Method: deliver, IsOutgoing: true, Kind: repair.KindPartialSum}},
-			repairStep{"processing node receives a sum", hook.Step{Method: deliver, Kind: repair.KindPartialSum}})
-	}
-	return steps
 }
 
 // crashAtRepairStep wipes the targets, and crashes the first server that reaches step during their repair.
@@ -140,7 +136,7 @@ func (c *campaign) crashAtRepairStep(targets []string, step repairStep) {
 }
 
 func (c *campaign) injectCrashAtRepairStep(targets []string) {
-	steps := c.listRepairSteps()
+	steps := listRepairSteps()
 	c.crashAtRepairStep(targets, steps[c.random.IntN(len(steps))])
 }
 

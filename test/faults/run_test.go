@@ -51,7 +51,7 @@ func getVariant(seed uint64) variant {
 	if seed/4%3 == 1 {
 		groupCount = 10
 	}
-	return variant{HasHooks: seed%2 == 1, IsForwarded: seed/2%2 == 1, IsPaced: seed%5 == 0 && groupCount == 5, GroupCount: cmp.Or(*groupsFlag, groupCount)}
+	return variant{HasHooks: seed%2 == 1, IsPaced: seed%5 == 0 && groupCount == 5, GroupCount: cmp.Or(*groupsFlag, groupCount)}
 }
 
 func parseSeeds(t *testing.T) (seeds []uint64) {
@@ -130,7 +130,7 @@ func TestSweeps(t *testing.T) {
 			}
 		},
 		"repair-steps": func(c *campaign) {
-			for _, step := range c.listRepairSteps() {
+			for _, step := range listRepairSteps() {
 				c.waitBeforeDataLoss()
 				c.crashAtRepairStep(groupPlusTwo.selectTargets(c.faultCluster), step)
 			}
@@ -148,7 +148,7 @@ func TestSweeps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := startCampaign(t, built, variant{GroupCount: 5, HasHooks: true, IsForwarded: true}, 1)
+			c := startCampaign(t, built, variant{GroupCount: 5, HasHooks: true}, 1)
 			sweep(c)
 			c.finish()
 			c.checkGarbageCollection()

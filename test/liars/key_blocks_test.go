@@ -35,7 +35,6 @@ func TestRebuildByTwoLiarsGetsNoRightShareDropped(t *testing.T) {
 		for index := range shape.SelectIndependent(remaining.ListIndexes(), plan.Dimension).All() {
 			plan.Helpers = append(plan.Helpers, holders[index])
 		}
-		plan.Dealers, plan.Processors = plan.Helpers[:f.config.RandomCount+1], repair.SelectProcessors(plan.Helpers, 0)
 		var ranges repair.Ranges
 		for _, entry := range f.entries {
 			for row, liar := range liars {
@@ -44,7 +43,7 @@ func TestRebuildByTwoLiarsGetsNoRightShareDropped(t *testing.T) {
 			ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
 		}
 		coordinator := repair.Coordinator{Client: f.GetServer(liars[0]).TransportClient}
-		require.NoError(f.t, coordinator.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors)))
+		require.NoError(f.t, coordinator.RunJob(f.t.Context(), repairtest.NewJobAmongMembers(f.t, f.config, plan, &ranges)))
 		require.Equal(f.t, shareCounts{wrongUnverified: f.countGroupEntries()}, f.countGroupShares(4))
 
 		for key := range f.objects {

@@ -72,13 +72,12 @@ func (f *fixture) forgeWrongSlots(group topology.GroupID, wrongCount int) {
 			plan.Witnesses = append(plan.Witnesses, holder)
 		}
 	}
-	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), plan.Helpers[:f.config.RandomCount+1]
 	runJobs := func(targets []topology.ServerID) {
 		plan.Targets = targets
 		for _, entry := range f.entries {
 			var ranges repair.Ranges
 			ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
-			require.NoError(f.t, repair.Coordinator{Client: liar.TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors)))
+			require.NoError(f.t, repair.Coordinator{Client: liar.TransportClient}.RunJob(f.t.Context(), repairtest.NewJobAmongMembers(f.t, f.config, plan, &ranges)))
 		}
 	}
 	targets := f.config.ListGroupServers(group + 5)

@@ -74,13 +74,12 @@ func (f *fixture) forgeRepair(liar topology.ServerID, target topology.GroupID) {
 			plan.Helpers = append(plan.Helpers, holder)
 		}
 	}
-	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), plan.Helpers[:f.config.RandomCount+1]
 	f.forgeMove(liar)
 	f.plantWrongShares(liar)
 	for _, entry := range f.entries {
 		ranges := repair.Ranges{}
 		ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
-		job := repair.NewJob(plan, ranges.Items, ranges.Descriptors)
+		job := repairtest.NewJobAmongMembers(f.t, f.config, plan, &ranges)
 		// Other liars may fail the job.
 		_ = repair.Coordinator{Client: f.GetServer(liar).TransportClient}.RunJob(f.t.Context(), job)
 	}
@@ -232,10 +231,9 @@ func TestServersOutsidePlacementVerifyNoShare(t *testing.T) {
 			holders[4*groupSize+1:])
 		runJob := func(lastHelper topology.ServerID, plan repair.Plan) error {
 			plan.Dimension, plan.Helpers = f.config.Dimension, append(slices.Clone(unchanged), lastHelper)
-			plan.Dealers, plan.Processors = plan.Helpers[:f.config.RandomCount+1], repair.SelectProcessors(plan.Helpers, 0)
 			var ranges repair.Ranges
 			ranges.AddShare(entry.ID, entry.Descriptor, entry.ShareLength)
-			return repair.Coordinator{Client: f.GetServer(liars[0]).TransportClient}.RunJob(f.t.Context(), repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+			return repair.Coordinator{Client: f.GetServer(liars[0]).TransportClient}.RunJob(f.t.Context(), repairtest.NewJobAmongMembers(f.t, f.config, plan, &ranges))
 		}
 		require.NoError(f.t, runJob(holders[2*groupSize-1], repair.Plan{Targets: liars[:1]}))
 		repairtest.PlantWrongShare(f.t, f.GetServer(liars[0]).Store, entry.ID, 0)

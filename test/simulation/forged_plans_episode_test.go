@@ -112,12 +112,16 @@ func (s *simulation) runForgedJob(tracked *trackedSegment, forged [][]byte, coor
 			plan.Witnesses = append(plan.Witnesses, agreeing[index])
 		}
 	}
-	plan.Processors, plan.Dealers = repair.SelectProcessors(plan.Helpers, 0), s.drawGroupServers()
 	var ranges repair.Ranges
 	ranges.AddShare(tracked.id, tracked.descriptor, int64(len(forged[0])))
+	job := repair.NewJob(plan, ranges.Items, ranges.Descriptors)
+	isRunning := func(server topology.ServerID) bool { return s.GetServer(server) != nil }
+	if job.Plan.AssignRoles(s.config, repair.RoleOptions{IsUp: isRunning, Variation: s.random.Uint64(), OmitsRelays: true}) != nil {
+		return
+	}
 	ctx, cancel := context.WithTimeout(s.test.Context(), clientTimeout)
 	defer cancel()
-	err := repair.Coordinator{Client: s.GetServer(coordinator).TransportClient}.RunJob(ctx, repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+	err := repair.Coordinator{Client: s.GetServer(coordinator).TransportClient}.RunJob(ctx, job)
 	if s.recordStep("a forged job for %v with %d witnesses has ended: %v", targets, len(plan.Witnesses), err); err == nil {
 		s.recordCoverage("a forged job has completed")
 	}

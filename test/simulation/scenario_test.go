@@ -77,7 +77,6 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
 		RestartDelay: restartDelay,
 		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
-			settings.DirectAggregation = seed%4 == 0
 			// Small objects then have shares in files of their own as well as in logs.
 			if id.Slot%2 == 0 {
 				options.InlineLength = 8 << 10

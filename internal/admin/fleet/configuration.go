@@ -244,9 +244,6 @@ func listConfigChanges(current, next *topology.Config) []string {
 	if current.TrunkGuarantee != next.TrunkGuarantee {
 		add("set the trunk guarantee to %t", next.TrunkGuarantee)
 	}
-	if current.GetLocalRepairThreshold() != next.GetLocalRepairThreshold() {
-		add("set the local repair threshold to %d", next.GetLocalRepairThreshold())
-	}
 	if next.CatalogFormat > current.CatalogFormat {
 		add("end the upgrade, after which no server can return to release 0.4.0")
 	}

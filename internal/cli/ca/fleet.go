@@ -47,7 +47,6 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
 	command.Flags().StringVar(&settingsPath, "server-settings", "", "TOML `FILE` with settings for every server.toml, later ones included")
 	base.RegisterTimingFlags(command, &plan.Timing)
-	base.RegisterThresholdFlag(command, &plan.LocalRepairThreshold)
 	base.RegisterDryRunFlag(command, &flags.isDryRun)
 	base.RequireFlags(command, "inventory")
 	return flags.registerServerFlags(command)
@@ -176,8 +175,8 @@ func newShowClusterCommand(flags *issuerFlags) *cobra.Command {
 			}
 			output := command.OutOrStdout()
 			fmt.Fprintf(output, "cluster %s, configuration %d\n", signed.ClusterID, signed.Serial)
-			fmt.Fprintf(output, "code: %d shares, dimension %d, %d random symbols; trunk guarantee: %t; local repair threshold: %d\n",
-				signed.CountShares(), signed.Dimension, signed.RandomCount, signed.TrunkGuarantee, signed.GetLocalRepairThreshold())
+			fmt.Fprintf(output, "code: %d shares, dimension %d, %d random symbols; trunk guarantee: %t\n",
+				signed.CountShares(), signed.Dimension, signed.RandomCount, signed.TrunkGuarantee)
 			fmt.Fprintf(output, "timing: %+v\n", signed.Timing)
 			for _, authority := range signed.Authorities {
 				fmt.Fprintln(output, "CA", identity.GetAuthorityName(authority))

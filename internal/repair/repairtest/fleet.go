@@ -49,6 +49,8 @@ func SelectSmallCode(config *topology.Config) {
 // Options configures a Fleet. All fields are optional.
 type Options struct {
 	Tap transport.Tap
+	// IsRunning selects the servers that start.
+	IsRunning func(topology.ServerID) bool
 	// AdjustParticipant may change a server's options before it starts.
 	AdjustParticipant func(topology.ServerID, *repair.Options)
 }
@@ -80,7 +82,9 @@ func NewFleet(test testing.TB, config *topology.Config, options Options) *Fleet 
 		Nodes: map[topology.ServerID]*Node{}, test: test,
 	}
 	for _, server := range config.ListServers() {
-		fleet.Nodes[server] = fleet.startNode(server, options)
+		if options.IsRunning == nil || options.IsRunning(server) {
+			fleet.Nodes[server] = fleet.startNode(server, options)
+		}
 	}
 	return fleet
 }

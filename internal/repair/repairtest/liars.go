@@ -29,7 +29,7 @@ const (
 	WrongMasks
 	// WrongBlindedShares is a helper that sends a wrong share and right projections.
 	WrongBlindedShares
-	// WrongSums is a processing node that sends wrong sums.
+	// WrongSums is a processing node or collector that sends wrong sums.
 	WrongSums
 	// WrongProjections is a holder that sends wrong projections to the verifiers and to the coordinator.
 	WrongProjections
@@ -145,7 +145,7 @@ func (l *Liars) ChangeMessage(event transport.TapEvent) {
 	}
 	switch kind := delivery.Kind; {
 	case kind == repair.KindDataPad && l.isLying(sender, WrongPads),
-		(kind == repair.KindBlindedShare || kind == repair.KindPackedShare) && l.isLying(sender, WrongBlindedShares),
+		kind == repair.KindBlindedShare && l.isLying(sender, WrongBlindedShares),
 		(kind == repair.KindPartialSum || kind == repair.KindAggregate) && l.isLying(sender, WrongSums),
 		kind == repair.KindAggregate && l.isLying(receiver, WrongResults):
 		AddUndetectedError(event.Body)

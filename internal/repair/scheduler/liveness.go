@@ -32,13 +32,23 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job) error {
 	}()
 	var longest jobWait
 	start := time.Now()
-	err := repair.Coordinator{Client: s.options.Client, ObserveWait: longest.observeWait}.RunJob(attemptContext, job)
+	recordedAt := start
+	recordBottleneck := func() {
+		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), time.Since(start)), time.Since(recordedAt))
+		recordedAt = time.Now()
+	}
+	err := repair.Coordinator{Client: s.options.Client, ObserveWait: func(server topology.ServerID, wait repair.Wait) {
+		// On a slow link one job takes minutes, and the dealers report long before it ends.
+		if longest.observeWait(server, wait); time.Since(recordedAt) > time.Second {
+			recordBottleneck()
+		}
+	}}.RunJob(attemptContext, job)
 	duration := time.Since(start)
 	if len(job.Plan.Relays) > 0 && ctx.Err() == nil {
 		s.relayBackoff.recordAttempt(duration, err)
 	}
 	if err == nil {
-		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), duration), duration)
+		recordBottleneck()
 		if longest.isOutlier(&job.Plan, duration) {
 			s.suspects.addServer(longest.server)
 		}

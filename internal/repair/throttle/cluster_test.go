@@ -37,7 +37,7 @@ func TestRebuildLeavesTheLinksQueueShort(t *testing.T) {
 	const queueDelay = 400 * time.Millisecond
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Zone: new(1)}), coset.Options{})
-		objects := clienttest.PutObjects(t, client, "large", 1, 10_000_000)
+		objects := clienttest.PutObjects(t, client, "large", 1, 20_000_000)
 		clienttest.PutData(t, client, "small", clienttest.GenerateData("small", 1000))
 		cluster.SetZoneLinks(memnet.Link{BitsPerSecond: 10e6, Delay: 5 * time.Millisecond, QueueDelay: queueDelay})
 		cluster.Wipe("g00")

@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -41,11 +42,10 @@ func TestDiskTakesNoShareBeforeItIsRegistered(t *testing.T) {
 		for index := range config.Shape.SelectIndependent(others.ListIndexes(), plan.Dimension).All() {
 			plan.Helpers = append(plan.Helpers, servers[index])
 		}
-		plan.Dealers, plan.Processors = plan.Helpers[:config.RandomCount+1], repair.SelectProcessors(plan.Helpers, 0)
 		var ranges repair.Ranges
 		ranges.AddShare(descriptor.ComputeID(), descriptor, info.Length)
 		coordinator := repair.Coordinator{Client: cluster.GetServer(plan.Helpers[0]).TransportClient}
-		jobErr := coordinator.RunJob(ctx, repair.NewJob(plan, ranges.Items, ranges.Descriptors))
+		jobErr := coordinator.RunJob(ctx, repairtest.NewJobAmongMembers(t, config, plan, &ranges))
 		time.Sleep(10 * time.Second)
 		require.Zero(t, cluster.GetServer(target).Store.GetUsage().ShareCount)
 		require.ErrorContains(t, jobErr, "has not yet registered the disk")

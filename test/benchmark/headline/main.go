@@ -28,7 +28,6 @@ type options struct {
 	dataset                                bench.Dataset
 	rate, readShare                        float64
 	gracePeriod, healthyDuration           time.Duration
-	isDirect                               bool
 	usesGateways, readsRanges              bool
 	links                                  linkOptions
 	labs                                   labOptions
@@ -54,7 +53,6 @@ func parseOptions() (*options, error) {
 	flag.Float64Var(&o.readShare, "read-share", 0.87, "fraction of operations that are reads")
 	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "time from the detection of a loss to the start of its rebuild")
 	flag.DurationVar(&o.healthyDuration, "healthy-duration", 20*time.Second, "length of the measurement before the loss")
-	flag.BoolVar(&o.isDirect, "direct", false, "use direct aggregation")
 	flag.BoolVar(&o.usesGateways, "gateways", false, "send the load through one S3 gateway per zone; -link-rate implies it")
 	flag.BoolVar(&o.readsRanges, "ranges", false, "only read, in ranges of 4 KB to 1 MiB; -link-rate implies it")
 	flag.DurationVar(&o.timeout, "timeout", 10*time.Minute, "limit of every wait for the cluster to reach a state")

@@ -105,9 +105,6 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), Executable: t.executable, GroupCount: t.groupCount, BasePort: t.basePort, Timing: defaults.Timing,
 	}
-	if t.isDirect {
-		clusterOptions.ServerSettings = map[string]any{"direct_aggregation": true}
-	}
 	if t.links.isLimited() {
 		t.network = &network{linkOptions: t.links}
 		t.closers = append(t.closers, t.network.close)
