@@ -69,7 +69,11 @@ func (p *pacer) runStep(ctx context.Context, kind throttle.Kind, byteCount int, 
 // runDiskStep is runStep for a call of the store, which gets the order of this job among those that wait for the disk.
 func (p *pacer) runDiskStep(ctx context.Context, byteCount int, step func(order int64)) error {
 	return p.runStep(ctx, throttle.Disk, byteCount, func() error {
+		p.waitingCount.Add(1)
+		defer p.waitingCount.Add(-1)
+		start := time.Now()
 		step(throttle.GetOrderTime(throttle.Work{Priority: p.priority, JobStart: p.start}).UnixNano())
+		p.waits.addWaits(throttle.Waits{throttle.Storage: time.Since(start)}, 0)
 		return nil
 	})
 }

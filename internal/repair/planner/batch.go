@@ -61,6 +61,8 @@ type Batch struct {
 	Suspects []topology.ServerID
 	// Margin is the lowest rank - k of a Rebuild.
 	Margin int
+	// FollowsRebuild gives a batch of the scrub the priority of a rebuild, whose ranges it finds in the page caches.
+	FollowsRebuild bool
 }
 
 // GetByteCount returns the bytes per share index.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -81,7 +82,10 @@ func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount i
 	priority := throttle.Priority{StartNanoseconds: time.Now().UnixNano()}
 	s.withLock(func() {
 		rotation = run.stream.jobCount
-		if run.stream.jobCount++; run.round == nil {
+		if run.stream.jobCount++; run.FollowsRebuild {
+			priority.RiskLevel = throttle.GetRiskLevel(math.MaxInt)
+		}
+		if run.round == nil {
 			return
 		}
 		priority.RiskLevel, priority.UrgencyLevel = throttle.GetRiskLevel(run.Margin), failureCount+run.round.failureCount

@@ -52,6 +52,8 @@ type checkRun struct {
 	requiredServers []topology.ServerID
 	// isLimitedToVerifiable selects the segments with unverified shares and enough verified ones.
 	isLimitedToVerifiable bool
+	// followsRebuild is that of planner.Batch.
+	followsRebuild bool
 	// comparedServers, if set, are the only holders: the source of a move and its successor.
 	comparedServers []topology.ServerID
 	// initialRequestCount is recheckRequestCount at the start of the run.
@@ -96,10 +98,10 @@ func (c *CodewordChecker) CheckEntries(ctx context.Context, placement topology.P
 	return c.newCheckRun(placement, nil).checkEntries(ctx, entries)
 }
 
-// VerifyEntries is CheckEntries for those whose unverified shares can be verified now.
+// VerifyEntries is CheckEntries for those whose unverified shares, which were just rebuilt, can be verified now.
 func (c *CodewordChecker) VerifyEntries(ctx context.Context, placement topology.PlacementID, entries []*catalog.IndexEntry) error {
 	run := c.newCheckRun(placement, nil)
-	run.isLimitedToVerifiable = true
+	run.isLimitedToVerifiable, run.followsRebuild = true, true
 	return run.checkEntries(ctx, entries)
 }
 
@@ -196,7 +198,7 @@ func (r *checkRun) checkBatch(ctx context.Context, b *batch) error {
 func (r *checkRun) buildBatch(b *batch, targets []topology.ServerID) *planner.Batch {
 	built := &planner.Batch{
 		Kind: planner.Replacement, Code: b.code, Placement: r.placement, Segments: slices.Clone(b.unverifiedParts),
-		Holders: b.holders, Targets: targets, Suspects: b.suspects,
+		Holders: b.holders, Targets: targets, Suspects: b.suspects, FollowsRebuild: r.followsRebuild,
 	}
 	targetIndexes := r.config.GetShareIndexes(targets)
 	built.Candidates = slices.DeleteFunc(slices.Clone(b.holders), func(holder topology.ServerID) bool {

@@ -52,7 +52,9 @@ func (c *CodewordChecker) checkPendingSpan(ctx context.Context, placement topolo
 		entries, _, err := c.listEntries(ctx, placement, cursor, span.lastSequence)
 		unverified := c.selectUnverified(ctx, entries)
 		if err == nil {
-			err = c.VerifyEntries(ctx, placement, unverified)
+			run := c.newCheckRun(placement, nil)
+			run.isLimitedToVerifiable = true
+			err = run.checkEntries(ctx, unverified)
 		}
 		if err != nil {
 			c.options.Logger.Debug("verify shares", "placement", placement, "error", err)

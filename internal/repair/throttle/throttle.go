@@ -1,4 +1,4 @@
-// Package throttle gives repair and scrubbing the capacity of links, machines and disks that clients leave.
+// Package throttle gives repair and scrubbing the capacity of links and machines that clients leave. Each disk has its own queue, in the share store.
 //
 // Each resource has a congestion.Controller, which yields to the delay that repair causes there. The link from one zone to another,
 // and a machine, each have one window for all servers that share them, which one of those servers arbitrates. See "Throttle" in docs/repair.md.
@@ -21,7 +21,7 @@ const (
 	MinByteRate = 2 << 20
 	// limitedFragmentBytes is the largest fragment under Options.NetworkRate.
 	limitedFragmentBytes = 64 << 10
-	// clientIdleTimeout is the time without a client request after which repair has no limit on the machine and its disk.
+	// clientIdleTimeout is the time without a client request after which repair has no limit on the machine.
 	clientIdleTimeout = 5 * time.Second
 	// serialFragmentBytes is what each of a group's servers may have in flight when all send to one. No sender's probes show that queue.
 	serialFragmentBytes = 64 << 10
@@ -56,7 +56,6 @@ type Throttle struct {
 	// queues holds the windows that this server has as an arbiter, and requesters its own queues.
 	queues                      map[resourceID]*resourceQueue
 	requesters                  map[resourceID]*requester
-	disk                        *diskPacer
 	networkLimiter, diskLimiter wait.Limiter
 	zoneRoundTrip               zoneRoundTrip
 	isHostShared                bool
@@ -72,7 +71,7 @@ type Throttle struct {
 func New(ctx context.Context, options Options) *Throttle {
 	config := options.Credentials.GetConfig()
 	t := &Throttle{
-		ctx: ctx, options: options, self: options.Credentials.GetSelf(), disk: newDiskPacer(),
+		ctx: ctx, options: options, self: options.Credentials.GetSelf(),
 		queues: map[resourceID]*resourceQueue{}, requesters: map[resourceID]*requester{},
 	}
 	t.queues[machineResource] = &resourceQueue{policy: newMachinePolicy(t.getMachineTarget)}
@@ -108,14 +107,8 @@ func (t *Throttle) isInSameZone(config *topology.Config, server topology.ServerI
 	return group == nil || group.Zone == t.self.Zone
 }
 
-// ObserveClientRequest records a client's request, and the time that the server took for it. It does not block.
-func (t *Throttle) ObserveClientRequest(isRead bool, latency time.Duration) {
-	now := time.Now()
-	t.lastClientNanoseconds.Store(now.UnixNano())
-	if isRead {
-		t.disk.observeRead(now, latency)
-	}
-}
+// ObserveClientRequest records that a client is active. It does not block.
+func (t *Throttle) ObserveClientRequest() { t.lastClientNanoseconds.Store(time.Now().UnixNano()) }
 
 func (t *Throttle) hasClients() bool {
 	return time.Since(time.Unix(0, t.lastClientNanoseconds.Load())).Abs() < clientIdleTimeout
@@ -138,7 +131,7 @@ func (t *Throttle) admitKind(ctx context.Context, work Work, permit *Permit) (er
 	case Send:
 		err = t.admitSend(ctx, work, permit)
 	case Disk:
-		err = t.admitDisk(ctx, work, permit)
+		err = admitBytes(ctx, &t.diskLimiter, work.ByteCount, t.options.DiskRate, permit)
 	case Dial:
 		err = t.admitDial(ctx, work, permit)
 	case Compute:
@@ -168,16 +161,6 @@ func (t *Throttle) admitMachine(ctx context.Context, work Work, byteCount int, p
 		}
 	}
 	return min(byteCount, part.byteCount), err
-}
-
-func (t *Throttle) admitDisk(ctx context.Context, work Work, permit *Permit) error {
-	if err := admitBytes(ctx, &t.diskLimiter, work.ByteCount, t.options.DiskRate, permit); err != nil || !t.hasClients() {
-		return err
-	}
-	defer measureWait(&permit.Waits[Storage])()
-	finish, err := t.disk.admitStep(ctx, work.Priority.UrgencyLevel > 0)
-	permit.Finish = func(error) { finish() }
-	return err
 }
 
 func (t *Throttle) admitSend(ctx context.Context, work Work, permit *Permit) (err error) {

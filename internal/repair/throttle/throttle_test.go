@@ -1,10 +1,7 @@
 package throttle
 
 import (
-	"context"
 	"runtime"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,7 +11,6 @@ import (
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 // newLoneThrottle returns the throttle of a server that has no map, and so arbitrates for itself.
@@ -24,67 +20,6 @@ func newLoneThrottle(t *testing.T, options Options) *Throttle {
 	t.Cleanup(options.Server.Close)
 	options.GetMap = func() *topology.Map { return nil }
 	return New(t.Context(), options)
-}
-
-const stepDuration = 10 * time.Millisecond
-
-// measureBusyFraction runs steps of stepDuration on 4 goroutines for 40 seconds, and returns the mean number that run in the last 20.
-// Unless getLatency is nil, a client reads every 3 ms, with a latency that depends on whether a step has started in the last 30 ms.
-func measureBusyFraction(throttle *Throttle, work Work, getLatency func(isBusy bool) time.Duration) float64 {
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), 40*time.Second)
-	defer cancel()
-	var stepCount, lastStepAt atomic.Int64
-	var workers sync.WaitGroup
-	lastStepAt.Store(int64(-time.Second))
-	workers.Go(func() {
-		for getLatency != nil && wait.Sleep(ctx, 3*time.Millisecond) == nil {
-			throttle.ObserveClientRequest(true, getLatency(time.Since(start)-time.Duration(lastStepAt.Load()) < 3*stepDuration))
-		}
-	})
-	for range 4 {
-		workers.Go(func() {
-			time.Sleep(time.Second)
-			for permit, err := throttle.AdmitWork(ctx, work); err == nil; permit, err = throttle.AdmitWork(ctx, work) {
-				lastStepAt.Store(int64(time.Since(start)))
-				time.Sleep(stepDuration)
-				if permit.Finish(nil); time.Since(start) > 20*time.Second {
-					stepCount.Add(1)
-				}
-			}
-		})
-	}
-	workers.Wait()
-	return float64(stepCount.Load()) * stepDuration.Seconds() / 20
-}
-
-func TestDiskYieldsOnlyToTheDelayThatItCauses(t *testing.T) {
-	const usualLatency = 5 * time.Millisecond
-	getCausedLatency := func(isBusy bool) time.Duration {
-		if isBusy {
-			return usualLatency + stepDuration
-		}
-		return usualLatency
-	}
-	for name, test := range map[string]struct {
-		urgencyLevel     int
-		getLatency       func(isBusy bool) time.Duration
-		minimum, maximum float64
-	}{
-		"without clients":            {0, nil, 3.9, 4.1},
-		"reads that are always slow": {0, func(bool) time.Duration { return 10 * usualLatency }, 0.95, 1.01},
-		"reads that a step delays":   {0, getCausedLatency, minBusyFraction, 0.18},
-		"an urgent job":              {1, getCausedLatency, 0.47, 0.51},
-	} {
-		t.Run(name, func(t *testing.T) {
-			bubble.Test(t, func(t *testing.T) {
-				work := Work{Kind: Disk, ByteCount: 1, Priority: Priority{UrgencyLevel: test.urgencyLevel}}
-				fraction := measureBusyFraction(newLoneThrottle(t, Options{}), work, test.getLatency)
-				require.GreaterOrEqual(t, fraction, test.minimum)
-				require.LessOrEqual(t, fraction, test.maximum)
-			})
-		})
-	}
 }
 
 func TestOperatorLimitsApplyWithoutClients(t *testing.T) {
@@ -137,7 +72,7 @@ func TestSharedHostLimitsTheCPUTime(t *testing.T) {
 				start := time.Now()
 				for range 30_000 {
 					if !test.isWithoutClients {
-						throttle.ObserveClientRequest(false, 0)
+						throttle.ObserveClientRequest()
 					}
 					permit, err := throttle.AdmitWork(t.Context(), Work{Priority: Priority{UrgencyLevel: test.urgencyLevel}})
 					require.NoError(t, err)

@@ -73,7 +73,7 @@ const (
 	Host Resource = iota
 	// Link is the link to the zone of Work.Peer.
 	Link
-	// Storage is its disk.
+	// Storage is its disk, whose queue is in the share store.
 	Storage
 	// Setting is Options.NetworkRate or Options.DiskRate.
 	Setting

@@ -43,8 +43,8 @@ type Options struct {
 	ObserveProbe         func([]segment.ID) (isHidden map[segment.ID]bool)
 	CheckPurge           func(ctx context.Context, id [32]byte, bucket string) (requestedAt time.Time, err error)
 	ListProtectedBuckets func(id [32]byte) ([]string, error)
-	// ObserveRequest receives the duration of each read and write.
-	ObserveRequest func(isRead bool, duration time.Duration)
+	// ObserveRequest is called for each read and write.
+	ObserveRequest func()
 }
 
 // Counters describe the reads or the writes that the service has answered.
@@ -102,7 +102,7 @@ func (s *Service) wrapTransfer(counters *Counters, handler transport.Handler) tr
 
 func (s *Service) observeRequest(counters *Counters, start time.Time, err error) {
 	duration := time.Since(start)
-	s.options.ObserveRequest(counters == &s.Reads, duration)
+	s.options.ObserveRequest()
 	counters.Latency.Record(duration)
 	if err != nil {
 		counters.FailureCount.Add(1)
