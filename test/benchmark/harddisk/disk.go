@@ -64,6 +64,13 @@ func (d *Disk) GetCounters() Counters {
 	return counters
 }
 
+// SetParameters changes the speed of later requests, and evicts every clean page.
+func (d *Disk) SetParameters(parameters Parameters) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.queue.Parameters, d.cache = parameters, newCache(parameters)
+}
+
 // DropCache evicts every clean page.
 func (d *Disk) DropCache() {
 	d.mutex.Lock()

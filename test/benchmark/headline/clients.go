@@ -43,11 +43,11 @@ func (t *testbed) startGateway(_ context.Context, zone int) (bench.Store, error)
 	return t.startGatewayProgram(t.cluster.GetExecutable(), zone)
 }
 
-func (t *testbed) startGatewayProgram(executable string, zone int) (bench.Store, error) {
+func (t *testbed) startGatewayProgram(executable string, zone int, flags ...string) (bench.Store, error) {
 	var process *gatewaytest.Process
 	if err := t.enterZone(zone, func() (err error) {
 		process, err = gatewaytest.StartProcess(executable, t.getGatewayConfigPath(zone), io.Discard,
-			"--no-cache", "--zone", strconv.Itoa(zone))
+			append(flags, "--no-cache", "--zone", strconv.Itoa(zone))...)
 		return err
 	}); err != nil {
 		return nil, err

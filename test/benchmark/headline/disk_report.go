@@ -15,6 +15,7 @@ import (
 type diskResults struct {
 	Revision       string              `json:"revision,omitempty"`
 	WriterRevision string              `json:"writer_revision,omitempty"`
+	Slowdown       float64             `json:"slowdown"`
 	GroupCount     int                 `json:"group_count"`
 	Dataset        bench.Dataset       `json:"dataset"`
 	Disk           harddisk.Parameters `json:"disk"`

@@ -37,9 +37,11 @@ type diskOptions struct {
 	isModelled               bool
 	revision, writerRevision string
 	hasDefaultCache          bool
-	repairCoreCount          float64
-	parameters               harddisk.Parameters
-	roundTrip                time.Duration
+	// slowdown divides the speed of disks and links once the files of an idle scenario are stored.
+	slowdown        float64
+	repairCoreCount float64
+	parameters      harddisk.Parameters
+	roundTrip       time.Duration
 	// clientLoad is the fraction of the disks' time that the clients use.
 	clientLoad    float64
 	transferCount int
@@ -49,8 +51,8 @@ type diskOptions struct {
 
 // completeDiskOptions sets what -disks implies, and validates the result.
 func (o *options) completeDiskOptions() error {
-	if o.links.isLimited() || o.disks.clientLoad <= 0 || o.disks.transferCount <= 0 {
-		return errors.New("-disks needs a positive -disk-load and -transfers, and no -link-rate")
+	if o.links.isLimited() || o.disks.clientLoad <= 0 || o.disks.transferCount <= 0 || o.disks.slowdown <= 0 {
+		return errors.New("-disks needs a positive -disk-load, -transfers and -slowdown, and no -link-rate")
 	}
 	o.usesGateways, o.readsRanges = true, true
 	serverBytes := float64(o.dataset.ObjectCount) * o.getMeanFileSize() * writeExpansion / float64(o.groupCount*topology.NewConfig(nil).Shape.GroupSize)
@@ -79,7 +81,7 @@ func runOnModelledDisks(ctx context.Context, options *options) error {
 		}
 	}
 	results := diskResults{
-		Revision: disks.revision, WriterRevision: disks.writerRevision,
+		Revision: disks.revision, WriterRevision: disks.writerRevision, Slowdown: disks.slowdown,
 		GroupCount: options.groupCount, Dataset: options.dataset, Disk: disks.parameters, RoundTripMs: disks.roundTrip.Seconds() * 1000,
 	}
 	if err = runEachScenario(ctx, options, func(report any) error {
@@ -142,11 +144,26 @@ func (t *testbed) newWriter() (*bench.Workload, error) {
 	stores := make([]bench.Store, zoneCount)
 	for zone := range stores {
 		var err error
-		if stores[zone], err = t.startGatewayProgram(t.disks.writerBuild.GetExecutable(), zone); err != nil {
+		// For its MD5, 790e806 would read every part back.
+		if stores[zone], err = t.startGatewayProgram(t.disks.writerBuild.GetExecutable(), zone, "--md5-size-limit", "1MB"); err != nil {
 			return nil, err
 		}
 	}
 	return bench.NewWorkload(t.dataset, stores...)
+}
+
+// applySlowdown slows the models of the running servers and of later ones. To them, the host then has faster cores.
+func (t *testbed) applySlowdown() error {
+	disks := &t.disks
+	disks.parameters.SeeksPerSecond /= disks.slowdown
+	disks.parameters.BytesPerSecond /= disks.slowdown
+	disks.parameters.PageLifetime = time.Duration(float64(disks.parameters.PageLifetime) * disks.slowdown)
+	disks.roundTrip = time.Duration(float64(disks.roundTrip) * disks.slowdown)
+	errs := []error{t.writeModelSettings()}
+	for _, server := range t.config.ListServers() {
+		errs = append(errs, instrument.SetSpeed(t.getServerConfigPath(server), instrument.Settings{Disk: disks.parameters, RoundTrip: disks.roundTrip}))
+	}
+	return errors.Join(errs...)
 }
 
 func (t *testbed) dropCaches() error {

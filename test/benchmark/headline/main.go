@@ -68,6 +68,7 @@ func parseOptions() (*options, error) {
 	flag.StringVar(&o.disks.revision, "revision", "", "with -disks, the commit whose servers and gateways run (default: the working tree)")
 	flag.StringVar(&o.disks.writerRevision, "writer-revision", "", "with -disks, the commit whose gateways store the files of a rebuild; 790e806 writes a segment per part")
 	flag.Float64Var(&o.disks.repairCoreCount, "repair-cores", 1, "with -disks, repair_cpu_share: each server stands for a machine; 0 selects the default of a shared host")
+	flag.Float64Var(&o.disks.slowdown, "slowdown", 1, "with -disks, the factor by which an idle scenario slows disks and links before its loss, so that the cores are no limit")
 	flag.Float64Var(&o.disks.parameters.SeeksPerSecond, "disk-seeks", 150, "seeks per second of each disk")
 	diskRate, cacheSize := config.ByteSize(200e6), config.ByteSize(0)
 	flag.Var(&diskRate, "disk-rate", "bytes per second of each disk")

@@ -97,6 +97,11 @@ func (t *testbed) runScenario(ctx context.Context, name string) (*report, error)
 			return nil, err
 		}
 	}
+	if t.disks.isModelled && trial.isIdle {
+		if err := t.applySlowdown(); err != nil {
+			return nil, err
+		}
+	}
 	load, err := trial.selectLoad(ctx)
 	if err != nil {
 		return nil, err

@@ -43,15 +43,15 @@ func (c delayedConnection) LocalAddr() net.Addr  { return c.socket.LocalAddr() }
 func (c delayedConnection) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
 // delayConnection delays each direction of socket, and counts its bytes in remoteBytes.
-func delayConnection(socket net.Conn, delay time.Duration) net.Conn {
+func delayConnection(socket net.Conn, getDelay func() time.Duration) net.Conn {
 	near, far := net.Pipe()
-	go relayBytes(socket, far, delay)
-	go relayBytes(far, socket, delay)
+	go relayBytes(socket, far, getDelay)
+	go relayBytes(far, socket, getDelay)
 	return delayedConnection{near, socket}
 }
 
-// relayBytes writes each byte of source to destination after delay, and closes destination after the last.
-func relayBytes(destination, source net.Conn, delay time.Duration) {
+// relayBytes writes each byte of source to destination after the delay, and closes destination after the last.
+func relayBytes(destination, source net.Conn, getDelay func() time.Duration) {
 	chunks, window := make(chan *chunk, maxDelayedChunks), semaphore.NewWeighted(maxDelayedBytes)
 	defer close(chunks)
 	go func() {
@@ -72,7 +72,7 @@ func relayBytes(destination, source net.Conn, delay time.Duration) {
 		}
 		remoteBytes.Add(int64(size))
 		_ = window.Acquire(context.Background(), int64(size)) // The context never ends.
-		next.data, next.dueAt = next.data[:size], time.Now().Add(delay)
+		next.data, next.dueAt = next.data[:size], time.Now().Add(getDelay())
 		chunks <- next
 		if pool = smallChunks; size >= smallChunkSize {
 			pool = largeChunks

@@ -18,7 +18,7 @@ func TestDelayedConnection(t *testing.T) {
 		const delay = 10 * time.Millisecond
 		socket, peer := net.Pipe()
 		go func() { _, _ = io.Copy(peer, peer) }()
-		connection := delayConnection(socket, delay)
+		connection := delayConnection(socket, func() time.Duration { return delay })
 		measureEcho := func(size int) time.Duration {
 			start, sent, received := time.Now(), make([]byte, size), make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(sent)

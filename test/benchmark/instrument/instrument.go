@@ -44,6 +44,8 @@ var (
 	settings    Settings
 	disk        *harddisk.Disk
 	remoteBytes atomic.Int64
+	// roundTripNanoseconds is Settings.RoundTrip, which SetSpeed changes.
+	roundTripNanoseconds atomic.Int64
 )
 
 // WriteSettings sets the models of the processes that will be started with the argument --config configPath.
@@ -62,7 +64,8 @@ func StartModels(arguments []string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := errors.Join(err, json.Unmarshal(content, &settings)); err != nil || settings.DataDirectory == "" {
+	err = errors.Join(err, json.Unmarshal(content, &settings))
+	if roundTripNanoseconds.Store(int64(settings.RoundTrip)); err != nil || settings.DataDirectory == "" {
 		return err
 	}
 	disk = harddisk.NewDisk(settings.Disk)
@@ -92,24 +95,36 @@ func (Control) DropCache(struct{}, *struct{}) error {
 	return nil
 }
 
+// SetSpeed serves the function SetSpeed.
+func (Control) SetSpeed(changed Settings, _ *struct{}) error {
+	disk.SetParameters(changed.Disk)
+	roundTripNanoseconds.Store(int64(changed.RoundTrip))
+	return nil
+}
+
+// SetSpeed applies the Disk and the RoundTrip of changed to the server that runs with configPath.
+func SetSpeed(configPath string, changed Settings) error {
+	return callServer(configPath, "Control.SetSpeed", changed, new(struct{}))
+}
+
 // FetchCounters returns the totals of the server that runs with configPath.
 func FetchCounters(configPath string) (counters Counters, err error) {
-	err = callServer(configPath, "Control.GetCounters", &counters)
+	err = callServer(configPath, "Control.GetCounters", struct{}{}, &counters)
 	return counters, err
 }
 
 // DropCache makes the server that runs with configPath write its dirty pages, and then empties its cache.
 func DropCache(configPath string) error {
-	return callServer(configPath, "Control.DropCache", new(struct{}))
+	return callServer(configPath, "Control.DropCache", struct{}{}, new(struct{}))
 }
 
-func callServer(configPath, method string, response any) error {
+func callServer(configPath, method string, request, response any) error {
 	client, err := rpc.Dial("unix", configPath+socketSuffix)
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	return client.Call(method, struct{}{}, response)
+	return client.Call(method, request, response)
 }
 
 // Dial calls dial. For an address in another zone it adds the round trip, to the TCP handshake too.
@@ -117,10 +132,10 @@ func Dial(ctx context.Context, address string, dial func(context.Context, string
 	if !slices.Contains(settings.RemoteAddresses, address) {
 		return dial(ctx, address)
 	}
-	time.Sleep(settings.RoundTrip)
+	time.Sleep(time.Duration(roundTripNanoseconds.Load()))
 	socket, err := dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return delayConnection(socket, settings.RoundTrip/2), nil
+	return delayConnection(socket, func() time.Duration { return time.Duration(roundTripNanoseconds.Load() / 2) }), nil
 }

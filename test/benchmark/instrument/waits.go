@@ -32,7 +32,7 @@ func (Control) CountGoroutines(_ struct{}, counts *map[string]int) error {
 // CountGoroutines returns the number of goroutines in each of the product's functions, for the process that runs with configPath.
 // The suffix " (disk)" marks those that wait for the modelled disk.
 func CountGoroutines(configPath string) (counts map[string]int, err error) {
-	err = callServer(configPath, "Control.CountGoroutines", &counts)
+	err = callServer(configPath, "Control.CountGoroutines", struct{}{}, &counts)
 	return counts, err
 }
 
