@@ -116,6 +116,8 @@ type diskRebuildReport struct {
 	// JobSeconds is the result of computeJobPeriod, and JobMegabytesPerSecond the rate in it.
 	JobSeconds            float64 `json:"job_seconds"`
 	JobMegabytesPerSecond float64 `json:"job_megabytes_per_second_per_target"`
+	// TargetDisk is the work of one target in that period.
+	TargetDisk harddisk.Counters `json:"target_disk"`
 	// Time covers the job period. It includes the checks that followed it within the window.
 	Time timeSplits `json:"time"`
 	// Cost is nil beside clients, whose own cost varies by more than that of the rebuild.
@@ -157,7 +159,8 @@ func (t *trial) computeDiskRebuildReport(r *report, series [][]diskSample, healt
 		SteadyMegabytesPerSecond: getRate(getBytes(last)-getBytes(first), first.time),
 	}
 	shareBytes := getBytes(last) / int64(targetCount)
-	if result.JobSeconds = computeJobPeriod(series, shareBytes).Seconds(); result.JobSeconds > 0 {
+	period, targetDisk := computeJobPeriod(series, shareBytes)
+	if result.JobSeconds, result.TargetDisk = period.Seconds(), targetDisk; period > 0 {
 		result.JobMegabytesPerSecond = float64(shareBytes) / 1e6 / result.JobSeconds
 		for server, work := range windowWork {
 			windowWork[server] = work.addScaled(healthyWork[server], (result.JobSeconds-r.Window.Seconds)/r.Healthy.Seconds)
@@ -194,5 +197,8 @@ func (r *report) formatDiskSummary() string {
 		summary += fmt.Sprintf("\n  per rebuilt byte %.1f bytes across zones and %.1f read from disks; per rebuilt GB %.0f seeks, %.0f flushes and %.0f disk-seconds",
 			cost.CrossZoneBytesPerByte, cost.DiskReadBytesPerByte, cost.SeeksPerGigabyte, cost.FlushesPerGigabyte, cost.DiskSecondsPerGigabyte)
 	}
+	target := r.Disks.TargetDisk
+	summary += fmt.Sprintf("\n  a target's disk during the jobs: %.2f s busy, %d seeks, %d flushes, %.0f MB written, %.0f MB read",
+		target.BusyTime.Seconds(), target.SeekCount, target.FlushCount, float64(target.WrittenBytes)/1e6, float64(target.ReadBytes)/1e6)
 	return summary + r.Disks.Time.formatSummary()
 }

@@ -55,8 +55,8 @@ func (t *trial) sampleTargets(ctx context.Context) [][]diskSample {
 }
 
 // computeJobPeriod returns the time from the first job of any target to the flush after the last share of any. A server that has
-// written less than half of shareBytes is no target.
-func computeJobPeriod(series [][]diskSample, shareBytes int64) time.Duration {
+// written less than half of shareBytes is no target. It also returns the work of the last target's disk.
+func computeJobPeriod(series [][]diskSample, shareBytes int64) (period time.Duration, target harddisk.Counters) {
 	var starts, ends []time.Time
 	for _, samples := range series {
 		if len(samples) == 0 {
@@ -71,10 +71,11 @@ func computeJobPeriod(series [][]diskSample, shareBytes int64) time.Duration {
 			return float64(sample.WrittenBytes-first.WrittenBytes) >= completeFraction*float64(writtenBytes)
 		}):]
 		flushed := max(0, slices.IndexFunc(samples, func(sample diskSample) bool { return sample.BusyTime >= samples[0].BusyTime+samples[0].QueuedTime }))
+		target = samples[flushed].Subtract(first.Counters)
 		starts, ends = append(starts, first.time), append(ends, samples[flushed].time)
 	}
 	if len(starts) == 0 {
-		return 0
+		return 0, target
 	}
-	return slices.MaxFunc(ends, time.Time.Compare).Sub(slices.MinFunc(starts, time.Time.Compare)) + sampleInterval
+	return slices.MaxFunc(ends, time.Time.Compare).Sub(slices.MinFunc(starts, time.Time.Compare)) + sampleInterval, target
 }
