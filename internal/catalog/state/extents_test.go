@@ -223,8 +223,10 @@ func TestCompletionKeepsOnlyTheUsedSources(t *testing.T) {
 	withoutManifest := h.makeCompletion(upload, page.Parts[:2]...)
 	withoutManifest.CompleteUpload.Manifest = nil
 	h.requireCode(errcode.Invalid, withoutManifest)
-	h.requireCode(errcode.OK, h.makeCompletion(upload, page.Parts[:2]...))
-	require.Equal(t, &catalog.Usage{Lab: "lab", ObjectCount: 1, ObjectBytes: 50 + extentRowSize}, h.GetUsage("lab"), "the dead row counts")
+	paged := h.makeCompletion(upload, page.Parts[:2]...)
+	paged.CompleteUpload.Head.Record.DataLength = 7
+	h.requireCode(errcode.OK, paged)
+	require.Equal(t, &catalog.Usage{Lab: "lab", ObjectCount: 1, ObjectBytes: 57 + extentRowSize}, h.GetUsage("lab"), "the dead row and the manifest's pages count")
 	for _, value := range h.dumpRecords() {
 		require.NotContains(t, value, string(first.Salt[:]))
 	}

@@ -36,7 +36,7 @@ func (t *Rules) prepareStreamCommit(request *catalog.CommitRequest, object *sche
 		return nil, errcode.New(errcode.Invalid, "the version has %d bytes, but its extents hold only %d", object.Size, capacity)
 	}
 	// The padding of a row for each extent is free, and dead rows are not.
-	object.Charges[0].Bytes = max(object.Size, capacity-maxRowSize*int64(len(request.Manifest.Sources)))
+	object.Charges[0].Bytes += max(object.Size, capacity-maxRowSize*int64(len(request.Manifest.Sources)))
 	return stream, nil
 }
 

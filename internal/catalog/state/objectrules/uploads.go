@@ -88,7 +88,7 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 		return err
 	}
 	object := schema.NewObjectRecord(head)
-	object.PartList = upload.PartList
+	object.PartList, object.Size = upload.PartList, 0 // The head's data, if any, is pages of the manifest. They count only for the quota.
 	if request.RecordsWriteDuration {
 		object.WriteDuration = t.Counters.Time.ToTime().Sub(upload.Upload.CreatedAt.ToTime())
 	}
