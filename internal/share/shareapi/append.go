@@ -14,7 +14,7 @@ const (
 )
 
 // Append adds the request body to the share of an extent, and creates that if it is new. It needs what Write needs.
-// Appends may be pipelined, arrive in any order, and repeat with the same bytes. A range waits for those before it, for 30 s at most.
+// Appends may be pipelined, arrive in any order, and repeat with the same bytes. A sync waits for all earlier ranges, for 30 s at most.
 //
 // errcode.ErrStale means that the share is closed or dead, or that a new one has a closed upload epoch. After that error, or one of
 // the disk, the server takes no further rows of the extent from a client.

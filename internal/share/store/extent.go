@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/attributes"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/staging"
@@ -23,7 +24,7 @@ import (
 const (
 	// maxUnsyncedLength bounds the bytes after the durable length in an open extent's file, which Open must check. It is part of the format.
 	maxUnsyncedLength = 4 << 20
-	// gapTimeout is how long a range waits for the one before it.
+	// gapTimeout is how long a sync waits for an earlier range.
 	gapTimeout = 30 * time.Second
 	// firstGapTimeout applies while the share has no range. A writer sends them in order, so the first was probably lost in a restart.
 	firstGapTimeout = 2 * time.Second
@@ -49,8 +50,8 @@ type AppendRequest struct {
 
 func (r *AppendRequest) getEnd() int64 { return r.Offset + int64(len(r.Data)) }
 
-// Append adds a range to the open share of an extent, or creates that, and returns the durable length. A range waits for those before
-// it, and concurrent ones share a sync. Bytes that the share has already are never overwritten.
+// Append adds a range to the open share of an extent, or creates that, and returns the durable length. A sync waits for all earlier
+// ranges, and concurrent ones are combined. Bytes that the share has already are never overwritten.
 //
 // It returns errcode.ErrStale for rows beyond the end of a closed share. Any failure of the disk closes the share at its durable length.
 func (s *Store) Append(ctx context.Context, request AppendRequest) (durableLength int64, err error) {
@@ -129,15 +130,16 @@ func (s *Store) completeAppend(ctx context.Context, staged *staging.Share, reque
 	state, end := &staged.Append, request.getEnd()
 	for {
 		var err error
-		writableEnd := min(end, alignToRow(state.DurableLength+maxUnsyncedLength))
-		switch {
+		missing := byterange.FindFirstGap(state.Received, byterange.New(request.Offset, end))
+		writable := byterange.New(missing.Start, min(missing.End, alignToRow(state.DurableLength+maxUnsyncedLength)))
+		switch receivedLength := state.GetReceivedLength(); {
 		case staged.IsFinished():
 			return newClosedShareError(staged.Key.ID)
-		case state.DurableLength >= end, !request.NeedsSync && (state.ReceivedLength >= end || len(request.Data) == 0):
+		case state.DurableLength >= end, !request.NeedsSync && missing.IsEmpty():
 			return nil
-		case request.Offset <= state.ReceivedLength && state.ReceivedLength < writableEnd:
-			err = s.writeRows(staged, request.Data[state.ReceivedLength-request.Offset:writableEnd-request.Offset])
-		case request.Offset <= state.ReceivedLength && !state.IsSyncing:
+		case !writable.IsEmpty():
+			err = s.writeRows(staged, writable.Start, request.Data[writable.Start-request.Offset:writable.End-request.Offset])
+		case !state.IsSyncing && receivedLength > state.DurableLength && (receivedLength >= end || !missing.IsEmpty()):
 			err = s.syncRows(staged)
 		default:
 			if err := s.waitForChange(ctx, staged); err != nil {
@@ -155,7 +157,7 @@ func (s *Store) completeAppend(ctx context.Context, staged *staging.Share, reque
 // waitForChange closes the share if a gap is not filled.
 func (s *Store) waitForChange(ctx context.Context, staged *staging.Share) error {
 	timeout := gapTimeout
-	if staged.Append.ReceivedLength == 0 {
+	if staged.Append.GetReceivedLength() == 0 {
 		timeout = firstGapTimeout
 	}
 	changed, timer := staged.Append.GetChangeChannel(), time.NewTimer(timeout)
@@ -175,8 +177,8 @@ func (s *Store) waitForChange(ctx context.Context, staged *staging.Share) error 
 	return nil
 }
 
-// writeRows writes data at the received length.
-func (s *Store) writeRows(staged *staging.Share, data []byte) error {
+// writeRows does not wait for earlier ranges, because waiting requests could take the memory that those need.
+func (s *Store) writeRows(staged *staging.Share, offset int64, data []byte) error {
 	reservation, err := s.monitor.Reserve(disk.ForShares, int64(len(data)))
 	if err != nil {
 		return err
@@ -185,10 +187,10 @@ func (s *Store) writeRows(staged *staging.Share, data []byte) error {
 	if err := s.openExtentFile(staged); err != nil {
 		return err
 	}
-	if _, err := staged.File.Handle.WriteAt(data, getFileShareOffset(true)+staged.Append.ReceivedLength); err != nil {
+	if _, err := staged.File.Handle.WriteAt(data, getFileShareOffset(true)+offset); err != nil {
 		return err
 	}
-	staged.Append.ReceivedLength += int64(len(data))
+	staged.Append.Received = byterange.Add(staged.Append.Received, byterange.New(offset, offset+int64(len(data))))
 	staged.Append.NotifyChange()
 	return nil
 }
@@ -219,7 +221,7 @@ func (s *Store) openExtentFile(staged *staging.Share) (err error) {
 // syncRows makes the received rows durable, and then visible. It releases the staging's lock meanwhile, so that further rows arrive.
 func (s *Store) syncRows(staged *staging.Share) error {
 	state, id, file := &staged.Append, staged.Key.ID, staged.File
-	length, isFirst := state.ReceivedLength, state.DurableLength == 0
+	length, isFirst := state.GetReceivedLength(), state.DurableLength == 0
 	state.IsSyncing = true
 	staged.Unlock()
 	// Other appends may wait for this sync, so it does not end with its caller.
@@ -227,7 +229,7 @@ func (s *Store) syncRows(staged *staging.Share) error {
 	if err == nil {
 		// The sync also covers the rows that have arrived during the wait.
 		staged.Lock()
-		length = state.ReceivedLength
+		length = state.GetReceivedLength()
 		staged.Unlock()
 		err = s.syncExtentFile(file.Handle, file.Number, length, isFirst)
 		release()
@@ -281,7 +283,7 @@ func (s *Store) expireOpenExtent(staged *staging.Share, timeouts StagingTimeouts
 	case staged.IsFinished() || state.IsSyncing:
 	case time.Since(staged.GetRenewalTime()) >= timeout:
 		s.finishStaging(staged)
-	case staged.File.Handle != nil && state.ReceivedLength == state.DurableLength:
+	case staged.File.Handle != nil && len(state.Received) == 1 && state.Received[0].End == state.DurableLength:
 		// With unsynced rows the descriptor stays, because a later one might not learn of a failed writeback.
 		_ = staged.File.Handle.Close()
 		staged.File.Handle = nil

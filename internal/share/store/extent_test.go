@@ -105,10 +105,8 @@ func TestAppendsInAnyOrderShareOneSync(t *testing.T) {
 		for first := int64(90); first >= 10; first -= 10 {
 			synctest.Wait()
 			share.getPrefix(10).requireReadable(t, store)
-			appends.Go(func() {
-				_, err := share.appendRows(store, first, first+10, AppendRequest{})
-				assert.NoError(t, err)
-			})
+			_, err := share.appendRows(store, first, first+10, AppendRequest{})
+			require.NoError(t, err)
 		}
 		appends.Wait()
 		require.EqualValues(t, 1, syncCount.Load())
@@ -124,8 +122,12 @@ func TestAppendNeverChangesARow(t *testing.T) {
 	other := share.scramble()
 	_, err := share.appendRows(store, 0, 10, AppendRequest{})
 	require.NoError(t, err)
+	_, err = share.appendRows(store, 13, 16, AppendRequest{})
+	require.NoError(t, err)
 	other.requireAppended(t, store, 0, 20)
 	copy(other.data, share.getPrefix(10).data)
+	offset, rows := share.getRows(13, 16)
+	copy(other.data[offset:], rows)
 	other.requireReadable(t, store)
 }
 
@@ -167,7 +169,7 @@ func TestClosingIsFinal(t *testing.T) {
 			return store
 		},
 		"gap": func(t *testing.T, store *Store) *Store {
-			_, err := share.appendRows(store, 20, 30, AppendRequest{})
+			_, err := share.appendRows(store, 20, 30, AppendRequest{NeedsSync: true})
 			require.ErrorIs(t, err, errcode.ErrStale)
 			return store
 		},
@@ -342,7 +344,7 @@ func (w *extentWorkload) setLength(lengths map[segment.ID]int64, share testShare
 
 func (w *extentWorkload) run(store *Store) {
 	appendRows := func(share testShare, first, end int64, request AppendRequest) {
-		w.setLength(w.writerLengths, share, segment.GetRowOffset(end))
+		w.setLength(w.writerLengths, share, max(w.writerLengths[share.id], segment.GetRowOffset(end)))
 		ctx, cancel := context.WithCancel(context.Background())
 		cancel() // After an injected error, a range must not wait for the earlier ones.
 		request.Descriptor = &share.descriptor
@@ -362,8 +364,9 @@ func (w *extentWorkload) run(store *Store) {
 	appendRows(second, 0, 9, AppendRequest{NeedsSync: true})
 	appendRows(first, 7, 18, AppendRequest{NeedsSync: true})
 	appendRows(erased, 0, 10, AppendRequest{NeedsSync: true})
+	appendRows(first, 25, 31, AppendRequest{})
 	appendRows(first, 18, 25, AppendRequest{})
-	appendRows(first, 25, 31, AppendRequest{NeedsSync: true, IsLast: true})
+	appendRows(first, 31, 31, AppendRequest{NeedsSync: true, IsLast: true})
 	w.setLength(w.acknowledged, erased, 0)
 	w.setLength(w.appended, erased, 0)
 	_ = store.Erase(Erasure{Dead: []segment.ID{erased.id}})

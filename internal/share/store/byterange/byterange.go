@@ -47,3 +47,22 @@ func ContainsOffset(ranges []Range, offset int64) bool {
 	position := findRange(ranges, offset+1)
 	return position < len(ranges) && ranges[position].Start <= offset
 }
+
+// GetPrefixLength returns the end of the one of sorted, disjoint ranges that starts at 0, or 0.
+func GetPrefixLength(ranges []Range) int64 {
+	if len(ranges) == 0 || ranges[0].Start > 0 {
+		return 0
+	}
+	return ranges[0].End
+}
+
+// FindFirstGap returns the first part of within that none of sorted, disjoint ranges covers. It is empty if there is none.
+func FindFirstGap(ranges []Range, within Range) Range {
+	for _, covered := range ranges[findRange(ranges, within.Start+1):] {
+		if covered.Start > within.Start {
+			return New(within.Start, min(within.End, covered.Start))
+		}
+		within.Start = covered.End
+	}
+	return within
+}

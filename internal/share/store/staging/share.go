@@ -59,14 +59,19 @@ type File struct {
 	ShareOffset int64
 }
 
-// AppendState is the progress of an open extent. The file has all bytes below ReceivedLength.
+// AppendState is the progress of an open extent.
 type AppendState struct {
-	ReceivedLength, DurableLength int64
+	// Received holds the sorted, disjoint ranges that the file has.
+	Received      []byterange.Range
+	DurableLength int64
 	// IsSyncing means that an append uses File.Handle without the share's lock.
 	IsSyncing bool
 	// changed is nil without a waiter.
 	changed chan struct{}
 }
+
+// GetReceivedLength returns the length of the prefix that the file has.
+func (a *AppendState) GetReceivedLength() int64 { return byterange.GetPrefixLength(a.Received) }
 
 // GetChangeChannel returns a channel that the next NotifyChange closes.
 func (a *AppendState) GetChangeChannel() <-chan struct{} {
@@ -142,12 +147,7 @@ func (s *Share) GetEnd() int64 {
 }
 
 // GetPrefixLength returns the end of the range that starts the share, or 0.
-func (s *Share) GetPrefixLength() int64 {
-	if len(s.ranges) == 0 || s.ranges[0].Start > 0 {
-		return 0
-	}
-	return s.ranges[0].End
-}
+func (s *Share) GetPrefixLength() int64 { return byterange.GetPrefixLength(s.ranges) }
 
 // IsComplete reports whether the ranges cover the share.
 func (s *Share) IsComplete() bool {
