@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// windowFraction is the part of the participants' memory limit that a window has. The rest is for the jobs of other groups, and for checks.
+	windowFraction = 0.75
 	// maxRunningJobCount is the number of jobs that fit in a window.
 	maxRunningJobCount = 64
 	// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
@@ -27,7 +29,8 @@ type window struct {
 }
 
 func newWindow(memoryLimit int) *window {
-	return &window{capacity: int64(memoryLimit), semaphore: semaphore.NewWeighted(int64(memoryLimit))}
+	capacity := int64(windowFraction * float64(memoryLimit))
+	return &window{capacity: capacity, semaphore: semaphore.NewWeighted(capacity)}
 }
 
 // acquireBytes returns a function that ends the reservation.
@@ -36,16 +39,11 @@ func (w *window) acquireBytes(ctx context.Context, byteCount int64) (release fun
 	return func() { w.semaphore.Release(byteCount) }, w.semaphore.Acquire(ctx, byteCount)
 }
 
-// getMemoryBytes returns the part of a window that a job with byteCount bytes per share index takes.
-func getMemoryBytes(batch *planner.Batch, byteCount int64) int64 {
-	return 40 * byteCount
-}
-
-// getJobBytes returns the bytes per share index of a batch's jobs, which have the roles of plan.
-func (s *Scheduler) getJobBytes(plan *repair.Plan) int64 {
-	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), plan, s.options.MemoryLimit))
+// getJobBytes returns the bytes per share index of the jobs of batch.
+func (s *Scheduler) getJobBytes(batch *planner.Batch) int64 {
+	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: batch.Targets}, s.options.MemoryLimit))
 	if rate := s.getLimits().BytesPerSecond; rate > 0 {
-		return min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(plan.Targets)))))
+		return min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(batch.Targets)))))
 	}
 	return jobBytes
 }
@@ -68,7 +66,7 @@ func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64
 	if err := s.waitForLimits(ctx, byteCount*int64(max(1, len(run.Targets)))); err != nil {
 		return nil, err
 	}
-	memoryBytes := getMemoryBytes(run.Batch, byteCount)
+	memoryBytes := int64(run.memoryPerByte * float64(byteCount))
 	if run.IsLocal() {
 		return s.window.acquireBytes(ctx, memoryBytes)
 	}

@@ -15,13 +15,12 @@ import (
 )
 
 const (
-	// The first large local batch after localIdleTimeout waits gatherDelay for those of the group's other placements.
+	// A local batch above minGatheredBytes that follows no other within localIdleTimeout waits gatherDelay for those of the group's other placements.
 	gatherDelay, localIdleTimeout = 200 * time.Millisecond, 5 * time.Second
+	minGatheredBytes              = 1 << 20
 	// localMismatchDuration is how long a wrong share counts as a mismatch of the group's local jobs, which have no check of their own.
 	// They then do without the dealers of other groups, one of which may have caused it.
 	localMismatchDuration = time.Hour
-	// sampleJobBytes is the size of batchRun.samplePlan, unless its batch is smaller.
-	sampleJobBytes = 1 << 20
 )
 
 type streamKey struct {
@@ -51,7 +50,9 @@ type batchRun struct {
 	cancel             context.CancelCauseFunc
 	// samplePlan has the roles of the first job, or is nil if there is no plan.
 	samplePlan *repair.Plan
-	jobs       sync.WaitGroup
+	// memoryPerByte is what the busiest participant of that job reserves, over its bytes per share index.
+	memoryPerByte float64
+	jobs          sync.WaitGroup
 	// exhausted is closed when splitter is empty.
 	exhausted chan struct{}
 
@@ -88,13 +89,13 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 			run.retryState.MismatchCount = 1
 		}
 	})
-	sample, _ := planner.TakeJob(planner.NewSplitter(batch.Segments, sampleJobBytes))
-	job, err := s.newPlanner(run, s.getRetryState(run)).BuildJob(batch, sample, 0, 0)
-	if err == nil {
-		// Otherwise the first job reports the error.
-		run.samplePlan = &job.Plan
+	jobBytes := s.getJobBytes(batch)
+	run.splitter = planner.NewSplitter(batch.Segments, jobBytes)
+	sample, _ := planner.TakeJob(planner.NewSplitter(batch.Segments, jobBytes))
+	// The first job reports an error.
+	if job, err := s.newPlanner(run, s.getRetryState(run)).BuildJob(batch, sample, 0, 0); err == nil {
+		run.samplePlan, run.memoryPerByte = &job.Plan, float64(repair.GetReservedBytes(config, job))/float64(max(1, sample.ByteCount))
 	}
-	run.splitter = planner.NewSplitter(batch.Segments, s.getJobBytes(&job.Plan))
 	return run
 }
 
@@ -123,7 +124,7 @@ func (s *Scheduler) startJobs(run *batchRun) {
 	defer s.withLock(func() {
 		s.localRuns = slices.DeleteFunc(s.localRuns, func(other *batchRun) bool { return other == run })
 	})
-	if isFirst && run.GetByteCount() > sampleJobBytes {
+	if isFirst && run.GetByteCount() > minGatheredBytes {
 		_ = wait.Sleep(run.ctx, gatherDelay) // The loop ends with run.ctx too.
 	}
 	for hasRanges := true; hasRanges && run.ctx.Err() == nil; {
