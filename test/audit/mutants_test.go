@@ -72,7 +72,7 @@ var mutants = map[string]mutant{
 	"a client ignores entropy_device": newMutant("TestEntropyDevice", `is not greater than or equal`, newEdit("client.go",
 		"entropy.OpenWithTimeout(settings.EntropyDevice,", `entropy.OpenWithTimeout("",`)),
 	"the generator has a fixed key": newMutant("TestRealSizes", `repeated a symbol|cycle test`, newEdit("internal/coding/entropy/chacha.go",
-		"chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])", "chacha20poly1305.New(make([]byte, chacha20poly1305.KeySize))")),
+		"\treturn s.fillStream(p, s.kernel)\n}\n", "return s.fillStream(p, zeroKey{})\n}\ntype zeroKey struct{}\nfunc (zeroKey) Fill(p []byte) error { clear(p); return nil }\n")),
 	"the threshold is 1 too low": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
 		"threshold := e.randomCount\n", "threshold := e.randomCount - 1\n")),
 	"a legacy plan has a lane too many": newMutant("TestSmallCodeWithLegacyPlans", unexplainedOrLeaked+`|fits no job`, newEdit("internal/repair/legacy.go",

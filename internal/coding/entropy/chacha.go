@@ -20,7 +20,14 @@ var zeros [maxDrawSize]byte
 
 // chachaSource is the ChaCha20 key stream under a new key from the kernel for every draw. The kernel's
 // generator is ChaCha20 too, so this adds no assumption to it. The health tests run on the kernel's output.
-type chachaSource struct{ kernel Source }
+type chachaSource struct {
+	kernel     Source
+	fillStream streamFunc
+}
+
+// streamFunc fills p, of minDrawSize to maxDrawSize bytes, with a key stream under a new key from kernel.
+// listStreams returns those that the CPU supports, fastest first.
+type streamFunc func(p []byte, kernel Source) error
 
 func (s chachaSource) Fill(p []byte) error {
 	for draw := range slices.Chunk(p, maxDrawSize) {
@@ -32,15 +39,19 @@ func (s chachaSource) Fill(p []byte) error {
 	return nil
 }
 
-// fillDraw seals zeros, because x/crypto vectorizes ChaCha20 on amd64 only inside its AEAD. The tag is a
-// function of the key stream, so bytes from the kernel replace it.
 func (s chachaSource) fillDraw(p []byte) error {
 	if len(p) < minDrawSize {
 		return s.kernel.Fill(p)
 	}
+	return s.fillStream(p, s.kernel)
+}
+
+// fillSealedStream seals zeros, because x/crypto vectorizes ChaCha20 on amd64 only inside its AEAD. The tag is a
+// function of the key stream, so bytes from the kernel replace it.
+func fillSealedStream(p []byte, kernel Source) error {
 	fromKernel := make([]byte, chacha20poly1305.KeySize+chacha20poly1305.Overhead)
 	defer clear(fromKernel)
-	if err := s.kernel.Fill(fromKernel); err != nil {
+	if err := kernel.Fill(fromKernel); err != nil {
 		return err
 	}
 	cipher, err := chacha20poly1305.New(fromKernel[:chacha20poly1305.KeySize])

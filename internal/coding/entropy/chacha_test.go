@@ -15,7 +15,7 @@ func TestEveryDrawIsTheKeyStreamOfANewKey(t *testing.T) {
 	for _, length := range []int{16, minDrawSize - 1, minDrawSize, 5000, maxDrawSize, maxDrawSize + 40, 2*maxDrawSize + 5000} {
 		kernelBytes := drawBytes(1000)
 		actual, expected := drawBytes(length), make([]byte, length)
-		require.NoError(t, chachaSource{newSourceOf(kernelBytes)}.Fill(actual))
+		require.NoError(t, chachaSource{newSourceOf(kernelBytes), fillSealedStream}.Fill(actual))
 		for draw := range slices.Chunk(expected, 1<<20) {
 			if len(draw) >= minDrawSize {
 				reference, err := chacha20.NewUnauthenticatedCipher(kernelBytes[:32], make([]byte, 12))
@@ -31,9 +31,11 @@ func TestEveryDrawIsTheKeyStreamOfANewKey(t *testing.T) {
 }
 
 func TestUnhealthyKernelStopsTheGenerator(t *testing.T) {
-	p := drawBytes(5000)
-	require.ErrorIs(t, chachaSource{newSourceOf(make([]byte, 48))}.Fill(p), ErrUnhealthy)
-	require.Equal(t, make([]byte, len(p)), p)
+	for _, fillStream := range listStreams() {
+		p := drawBytes(5000)
+		require.ErrorIs(t, chachaSource{newSourceOf(make([]byte, 48)), fillStream}.Fill(p), ErrUnhealthy)
+		require.Equal(t, make([]byte, len(p)), p)
+	}
 }
 
 func TestPredictableDeviceGivesUnpredictableOutput(t *testing.T) {

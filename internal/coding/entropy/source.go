@@ -28,7 +28,7 @@ type Source interface {
 // XORed in at full length, so the result is as unpredictable as the better of the two.
 // After a failed health test of either, every Fill fails.
 func New(device io.Reader) Source {
-	generator := chachaSource{kernel: prefixDiscardingSource{newTestedSource(rand.Reader, nil)}}
+	generator := chachaSource{kernel: prefixDiscardingSource{newTestedSource(rand.Reader, nil)}, fillStream: listStreams()[0]}
 	switch device := device.(type) {
 	case nil:
 		return generator
