@@ -52,6 +52,7 @@ func TestCluster(t *testing.T) {
 		c.requireSecrecy()
 	})
 	b.runSubtest("large files, multipart uploads and metadata", b.auditSealing)
+	b.runSubtest("extents", b.auditExtents)
 	b.runSubtest("other bytes", b.auditOtherBytes)
 	b.runSubtest("control: hash in the catalog", b.auditHashInCatalog)
 	b.runSubtest("control: stuck entropy source", func() {
@@ -60,7 +61,7 @@ func TestCluster(t *testing.T) {
 			_, err := client.Put(b.Context(), clustertest.Bucket, "stuck", bytes.NewReader(b.drawBytes(fileSize)), coset.PutOptions{})
 			require.ErrorIs(b, err, entropy.ErrUnhealthy)
 		})
-		require.False(b, slices.ContainsFunc(b.takeRecording().messages, func(m message) bool { return m.method == shareapi.Write.Method }))
+		require.False(b, slices.ContainsFunc(b.takeRecording().messages, func(m message) bool { return m.isWrite() }))
 	})
 }
 
@@ -99,6 +100,7 @@ func (b *testbed) writeFiles(dimension int, operations func(*coset.Client)) *cam
 	}
 	code, err := b.config.GetCode(dimension)
 	require.NoError(b, err)
+	b.appendedParts = recorded.listAppendedParts()
 	return b.newCampaign(code, segments, recorded.draws[clientID])
 }
 

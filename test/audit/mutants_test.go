@@ -49,6 +49,10 @@ var mutants = map[string]mutant{
 		"offset int, data [][]byte) error {\nif blockIndex > 64 { copied := *e; copied.source = zeroSource{e.source}; e = &copied }\n"+
 			"return e.encodeMutatedBlocks(w, code, blockIndex, shares, offset, data)\n}\n"+zeroSource+
 			"func (e *Encoder) encodeMutatedBlocks(w *rowWorkspace, code *mrlrc.Code, blockIndex int64, shares [][]byte, offset int, data [][]byte) error {\n")),
+	"the pieces of an extent share one key": newMutant("TestCluster/extents", `does not decrypt`, newEdit("internal/coding/segment/chunk.go",
+		"if c.isPiece {\n", "if c.isPiece && false {\n")),
+	"the nonce of a piece counts from its first row": newMutant("TestCluster/extents", `does not decrypt`, newEdit("internal/coding/segment/chunk.go",
+		"uint64(row.index))", "uint64(row.index-format.baseRow))")),
 	"a dealer repeats its pad every 16 KiB": newMutant("TestLargestJobs", unexplainedOrLeaked, newEdit("internal/coding/mrlrc/pad.go",
 		"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)",
 		"for _, input := range w.inputs { for offset := 16 << 10; offset < len(input); offset += 16 << 10 { copy(input[offset:], input[:16<<10]) } }\n"+

@@ -145,6 +145,10 @@ func collectOpaqueValues(r *recording, segments map[segment.ID]*writtenSegment, 
 		delete(values, string(s.id[:]))
 		delete(values, string(tag[:]))
 	}
+	for _, part := range r.listAppendedParts() {
+		id := part.ComputeID()
+		delete(values, string(id[:]))
+	}
 	// Probes run in the background, so their field names may occur in the runs on one file only.
 	for field := range reflect.TypeFor[shareapi.ProbeRequest]().Fields() {
 		delete(values, field.Name)

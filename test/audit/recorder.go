@@ -8,7 +8,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/entropy"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
@@ -32,7 +34,40 @@ func (m *message) isRepair() bool {
 
 // hasSymbols reports whether the body consists of symbols, which the linear forms cover.
 func (m *message) hasSymbols() bool {
-	return m.isRepair() || m.method == shareapi.Write.Method || m.method == shareapi.Read.Method
+	return m.isRepair() || m.isWrite() || m.method == shareapi.Read.Method
+}
+
+// isWrite reports whether m is a client's range of a share.
+func (m *message) isWrite() bool {
+	return !m.isResponse && (m.method == shareapi.Write.Method || m.method == shareapi.Append.Method)
+}
+
+// decodeWrite returns the descriptor, the offset and the token of a message for which isWrite holds.
+func (m *message) decodeWrite() (*shareapi.WriteRequest, error) {
+	if m.method == shareapi.Write.Method {
+		return shareapi.Write.DecodeRequest(m.header)
+	}
+	request, err := shareapi.Append.DecodeRequest(m.header)
+	if err != nil {
+		return nil, err
+	}
+	return &shareapi.WriteRequest{Descriptor: request.Descriptor, Offset: request.Offset, Token: request.Token}, nil
+}
+
+// listAppendedParts returns the parts that clients have sent to the catalog, by their salts.
+func (r *recording) listAppendedParts() map[segment.Salt]catalog.AppendedPart {
+	parts := map[segment.Salt]catalog.AppendedPart{}
+	for _, m := range r.messages {
+		if m.method != catalog.MutateEndpoint.Method || m.isResponse {
+			continue
+		}
+		if mutation, err := catalog.MutateEndpoint.DecodeRequest(m.header); err == nil && mutation.ExtendUpload != nil {
+			for _, part := range mutation.ExtendUpload.Parts {
+				parts[part.Salt] = part
+			}
+		}
+	}
+	return parts
 }
 
 // recording is everything that the processes sent, drew and wrote during one interval.

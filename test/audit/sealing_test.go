@@ -29,7 +29,12 @@ func (b *testbed) auditSealing() {
 	})
 	var payloads []byte
 	for _, s := range c.segments {
-		payloads = append(payloads, c.decryptSegment(s)...)
+		if !s.descriptor.IsExtent {
+			payloads = append(payloads, c.decryptSegment(s)...)
+		}
+	}
+	for _, appended := range b.appendedParts {
+		payloads = append(payloads, c.decryptPart(appended)...)
 	}
 	require.Equal(b, []int{1, 2}, []int{bytes.Count(payloads, large), bytes.Count(payloads, part)})
 	require.GreaterOrEqual(b, bytes.Count(payloads, []byte(metadata["patient"])), 5)
@@ -47,12 +52,20 @@ func (b *testbed) auditSealing() {
 // decryptSegment returns the chunks of s in clear, each followed by its proof, its garbled tag and its padding. It applies
 // the counter mode of GCM as docs/formats.md specifies it, so it needs no binding.
 func (c *campaign) decryptSegment(s *writtenSegment) (payload []byte) {
-	key, err := aes.NewCipher(decodeSecret(c.code, keySecret, s.listBlocks(keySecret)[0])[0])
+	return c.decryptRows(s, c.decodeKey(s), 0, s.listBlocks(payloadSecret))
+}
+
+func (c *campaign) decodeKey(s *writtenSegment) []byte {
+	return decodeSecret(c.code, keySecret, s.listBlocks(keySecret)[0])[0]
+}
+
+// decryptRows decrypts the blocks of a segment or a piece, which begin at firstRow.
+func (c *campaign) decryptRows(s *writtenSegment, keyBytes []byte, firstRow int64, blocks [][][]byte) (payload []byte) {
+	key, err := aes.NewCipher(keyBytes)
 	require.NoError(c, err)
-	blocks := s.listBlocks(payloadSecret)
 	for row, block := range blocks {
 		chunk := slices.Concat(decodeSecret(c.code, payloadSecret, block)...)
-		counter := append(binary.LittleEndian.AppendUint64(nil, uint64(row)), 1, 0, 0, 0, 0, 0, 0, 2)
+		counter := append(binary.LittleEndian.AppendUint64(nil, uint64(firstRow)+uint64(row)), 1, 0, 0, 0, 0, 0, 0, 2)
 		if row < len(blocks)-1 {
 			counter[8], chunk = 0, chunk[:segment.NewLayout(c.code, s.descriptor, 0).GetRowPayloadSize()]
 		}

@@ -21,7 +21,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
-	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -92,6 +91,8 @@ func TestRealSizes(t *testing.T) {
 	}
 	b := startCluster(t, 6)
 	contents := b.drawBases(selectSize(6_000_001, 50_000_001))
+	// The stream is an extent of several pieces in both forms. The seekable file is one segment in the short form.
+	b.memoryLimit = int64(selectSize(8<<20, coset.DefaultMemoryLimit))
 	for name, isSeekable := range map[string]bool{"seekable": true, "streamed": false} {
 		putContents := func(ctx context.Context, client *coset.Client, interrupt func() error) error {
 			_, err := client.Put(ctx, clustertest.Bucket, "large", newInput(contents, isSeekable, interrupt), coset.PutOptions{})
@@ -137,7 +138,7 @@ func (b *testbed) waitForLargeWrite() (group topology.GroupID) {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		for _, m := range slices.Backward(b.current.messages) {
-			if m.method == shareapi.Write.Method && len(m.body) > 1000 && b.config.FindGroup(m.receiver.Group).Zone == 0 {
+			if m.isWrite() && len(m.body) > 1000 && b.config.FindGroup(m.receiver.Group).Zone == 0 {
 				group = m.receiver.Group
 				return true
 			}

@@ -59,6 +59,10 @@ type testbed struct {
 	metricsAddress string
 	// allSegments holds every segment that a client has written to cluster.
 	allSegments map[segment.ID]*writtenSegment
+	// appendedParts holds the parts of the last writeFiles.
+	appendedParts map[segment.Salt]catalog.AppendedPart
+	// memoryLimit is that of the clients, or 0 for the default.
+	memoryLimit int64
 }
 
 // startCluster starts whole servers, with automatic repair paused.
@@ -159,7 +163,7 @@ func (b *testbed) setRepairPaused(isPaused bool) {
 func (b *testbed) runClient(source entropy.Source, operations func(*coset.Client)) {
 	client, err := coset.Open(b.Context(), b.cluster.Administrator.ConfigPath, coset.Options{
 		DialContext: b.cluster.Administrator.DialContext,
-		Entropy:     entropy.NewUnmixed(recordingSource{b.recorder, clientID, source}), Timeout: waitTimeout,
+		Entropy:     entropy.NewUnmixed(recordingSource{b.recorder, clientID, source}), Timeout: waitTimeout, MemoryLimit: b.memoryLimit,
 	})
 	require.NoError(b, err)
 	defer client.Close()

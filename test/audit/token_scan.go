@@ -3,7 +3,6 @@ package audit
 import (
 	"fmt"
 
-	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -15,10 +14,10 @@ type tokenSecret [16]byte
 func (r *recording) findStrayTokenSecrets() (err error) {
 	owners := map[tokenSecret]topology.ServerID{}
 	for _, m := range r.messages {
-		if m.method != shareapi.Write.Method || m.isResponse {
+		if !m.isWrite() {
 			continue
 		}
-		if request, err := shareapi.Write.DecodeRequest(m.header); err == nil && len(request.Token) >= len(tokenSecret{}) {
+		if request, err := m.decodeWrite(); err == nil && len(request.Token) >= len(tokenSecret{}) {
 			owners[tokenSecret(request.Token)] = m.receiver
 		}
 	}
@@ -31,7 +30,7 @@ func (r *recording) findStrayTokenSecrets() (err error) {
 	}
 	others := &recording{texts: r.texts}
 	for _, m := range r.messages {
-		if m.method == shareapi.Write.Method && !m.isResponse {
+		if m.isWrite() {
 			checkBytes(m.header, m.receiver, "a write to "+m.receiver.String())
 		} else {
 			others.messages = append(others.messages, m)

@@ -9,7 +9,6 @@ import (
 	"github.com/tinmoor/coset/internal/coding/gf64"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
-	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -48,10 +47,10 @@ func collectSegments(config *topology.Config, byID map[segment.ID]*writtenSegmen
 	var ranges []shareRange
 	isNew := map[segment.ID]bool{}
 	for _, m := range messages {
-		if m.method != shareapi.Write.Method || m.isResponse {
+		if !m.isWrite() {
 			continue
 		}
-		request, err := shareapi.Write.DecodeRequest(m.header)
+		request, err := m.decodeWrite()
 		if err != nil {
 			return nil, err
 		}

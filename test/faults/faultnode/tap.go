@@ -31,7 +31,8 @@ func (n *node) tapMessage(event transport.TapEvent) {
 	if settings.CatalogLie != "" && !event.IsError && !event.Peer.IsServer() {
 		falsifyCatalogMessage(event, settings.CatalogLie)
 	}
-	if running := n.server.Load(); running != nil && event.Method == shareapi.Write.Method && !event.IsResponse && len(event.Body) > 0 {
+	isWrite := event.Method == shareapi.Write.Method || event.Method == shareapi.Append.Method
+	if running := n.server.Load(); running != nil && isWrite && !event.IsResponse && len(event.Body) > 0 {
 		checkShareIndex(running, event)
 	}
 }
@@ -48,6 +49,7 @@ func getStep(event transport.TapEvent) hook.Step {
 
 // checkShareIndex reports a client that sends this server the symbols of another share index.
 func checkShareIndex(running *server.Server, event transport.TapEvent) {
+	// An AppendRequest has the same encoding, with its mode in place of the length.
 	request, err := shareapi.Write.DecodeRequest(event.Header)
 	if err != nil {
 		panic(err)
