@@ -26,8 +26,9 @@ func (b *Budget) GetPieceCapacity() int64 { return b.limitBytes / 8 * maxPieceEi
 // GetMaxPieceLength returns the most plaintext bytes of the next piece.
 func (b *Budget) GetMaxPieceLength() int64 {
 	length := min(segment.MaxPieceDataLength, b.limitBytes/pieceDivisor)
-	if rate := b.window.GetEstimate().BytesPerSecond; rate > 0 {
-		return min(length, int64(rate*maxRoundDuration.Seconds())/max(1, b.transferCount.Load()))
+	// The rate is only a lower bound until the link is full.
+	if estimate := b.window.GetEstimate(); estimate.IsCongested() {
+		return min(length, int64(estimate.BytesPerSecond*maxRoundDuration.Seconds())/max(1, b.transferCount.Load()))
 	}
 	return length
 }

@@ -10,8 +10,8 @@ import (
 
 // A sync costs each server's hard disk two seeks, and the catalog an entry. So an extent defers it while more pieces are about to arrive.
 const (
-	// syncBytes of an upload are always worth a sync: 18 per GB.
-	syncBytes = 7 << 23
+	// syncBytes of an upload are always worth a sync: 10 per GB. That is more than the AWS CLI has in flight.
+	syncBytes = 96 << 20
 	// An input that has delivered nothing for arrivalTimeout is not waited for.
 	arrivalTimeout = 50 * time.Millisecond
 	// A sync is deferred for at most maxPartSyncDelay if a part waits for it, and otherwise for maxSyncDelay.
