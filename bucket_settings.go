@@ -54,7 +54,7 @@ func (c *Client) GetBucketCORS(ctx context.Context, name string) ([]CORSRule, er
 	}
 	// A gateway calls this for unsigned requests, which must not appear in the audit log as the lab's denials.
 	self := c.cluster.Credentials.GetSelf()
-	if err := self.RequireGrant(self.CanRead(name) || self.CanWrite(name), "read or write", name); err != nil {
+	if err := self.RequireGrant(self.CanList(name) || self.CanWrite(name), "read or write", name); err != nil {
 		return nil, err
 	}
 	configuration, err := callCatalog(ctx, c, c.cluster.Catalog.GetCORS, name)

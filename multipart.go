@@ -21,7 +21,8 @@ const (
 	maxKeptMetadataSize   = 1 << 10
 )
 
-func (c *Client) canRead(bucket string) bool { return c.cluster.Credentials.GetSelf().CanRead(bucket) }
+// CanRead reports whether the client's certificate lets it read the whole bucket, unfinished uploads included. A prefix grant does not count.
+func (c *Client) CanRead(bucket string) bool { return c.cluster.Credentials.GetSelf().CanRead(bucket) }
 
 type partSource struct {
 	upload Upload
@@ -50,7 +51,7 @@ func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 }
 
 // CreateUpload starts a multipart upload, whose parts may be sent in any order and by several clients.
-// Without the read grant, only this client can complete it. An upload that is neither completed nor aborted expires.
+// Without the read grant, another client can complete it only after ResumeUpload. An upload that is neither completed nor aborted expires.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
 	upload := Upload{Bucket: bucket, Key: key, ID: upload.NewUploadID()}
 	err := c.writeSegment(ctx, writeRequest{
@@ -62,10 +63,15 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata 
 	if err != nil {
 		return Upload{}, err
 	}
-	if !c.canRead(bucket) || getMetadataSize(metadata) <= maxKeptMetadataSize {
+	if !c.CanRead(bucket) || getMetadataSize(metadata) <= maxKeptMetadataSize {
 		c.createdUploads.Add(upload, maps.Clone(metadata))
 	}
 	return upload, nil
+}
+
+// ResumeUpload lets this client complete an upload that another process has created with metadata, also without the read grant.
+func (c *Client) ResumeUpload(upload Upload, metadata Metadata) {
+	c.createdUploads.Add(upload, maps.Clone(metadata))
 }
 
 // AbortUpload frees the parts of an unfinished upload.
@@ -138,7 +144,7 @@ func (c *Client) ReadUploadMetadata(ctx context.Context, upload Upload) (Metadat
 	if isKept {
 		return maps.Clone(metadata), nil
 	}
-	if !c.canRead(upload.Bucket) {
+	if !c.CanRead(upload.Bucket) {
 		return nil, errcode.New(errcode.Permission, "upload %s was created by another process, and continuing it needs the read grant "+
 			"on bucket %q; start the upload again", upload.ID, upload.Bucket)
 	}
@@ -164,7 +170,7 @@ func (c *Client) ReadPartMetadata(ctx context.Context, part PartInfo) (Metadata,
 func (c *Client) HashPart(ctx context.Context, part PartInfo, state hash.Hash) error {
 	if source := part.source; source != nil && source.isMetadataOnly {
 		return errcode.New(errcode.Invalid, "part %d is of a version that was opened with MetadataOnly", part.Number)
-	} else if source != nil && !c.canRead(source.upload.Bucket) {
+	} else if source != nil && !c.CanRead(source.upload.Bucket) {
 		return errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, source.upload.Bucket)
 	}
 	version, err := c.openPart(ctx, part)
@@ -184,7 +190,7 @@ func (c *Client) openPart(ctx context.Context, part PartInfo) (*download.Version
 	if part.source.open != nil {
 		return part.source.open()
 	}
-	if bucket := part.source.upload.Bucket; part.source.record.Appended != nil && !c.canRead(bucket) {
+	if bucket := part.source.upload.Bucket; part.source.record.Appended != nil && !c.CanRead(bucket) {
 		return nil, errcode.New(errcode.Permission, "reading part %d needs the read grant on bucket %q", part.Number, bucket)
 	}
 	return c.downloader.OpenPart(ctx, part.source.upload.toCatalog(), part.source.record)

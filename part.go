@@ -22,7 +22,7 @@ func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.minDimension,
-	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(request writeRequest) (err error) {
+	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, request writeRequest) (err error) {
 		part, err = c.getUploadState(upload).WritePart(ctx, request, options.MD5SizeLimit)
 		return err
 	})
@@ -56,7 +56,7 @@ type storedParts struct {
 }
 
 func (s storedParts) FindPart(ctx context.Context, number int) (*catalog.Part, error) {
-	if !s.client.canRead(s.upload.Bucket) {
+	if !s.client.CanRead(s.upload.Bucket) {
 		return nil, nil
 	}
 	page, err := s.client.ListParts(ctx, s.upload, number-1, 1)

@@ -31,7 +31,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.rewriteDimension,
-	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(head writeRequest) error {
+	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, head writeRequest) error {
 		request.WriteRequest = head
 		return c.uploader.WriteObject(ctx, request)
 	})
@@ -61,17 +61,17 @@ func toOptionalTag[ID VersionID | UploadID](id ID) *catalog.Tag {
 type writeRequest = upload.WriteRequest
 
 func (c *Client) writeSegment(ctx context.Context, request writeRequest, trailer transfer.Trailer) error {
-	return c.runWrite(ctx, request, trailer, nil, func(request writeRequest) error { return c.uploader.WriteSegment(ctx, request) })
+	return c.runWrite(ctx, request, trailer, nil, c.uploader.WriteSegment)
 }
 
 // runWrite checks a write before it sends any share, and calls write with a request that seals trailer and the trailing metadata.
 func (c *Client) runWrite(
-	ctx context.Context, request writeRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata, write func(writeRequest) error,
+	ctx context.Context, request writeRequest, trailer transfer.Trailer, getTrailingMetadata func() Metadata, write func(context.Context, writeRequest) error,
 ) error {
 	if _, err := mergeMetadata(trailer.Metadata, nil); err != nil {
 		return err
 	}
-	if err := c.checkWritable(ctx, request.Bucket, request.Binding.Key); err != nil {
+	if err := c.checkWritable(ctx, &request); err != nil {
 		return err
 	}
 	request.GetTrailer = sync.OnceValues(func() (_ transfer.Trailer, err error) {
@@ -80,7 +80,7 @@ func (c *Client) runWrite(
 		}
 		return trailer, err
 	})
-	err := write(request)
+	err := c.runUnderGrant(ctx, request, write)
 	if request.Binding.Role == segment.RoleObject {
 		// The next read would prefetch the old version in vain.
 		c.versions.Remove(request.Bucket, request.Binding.Key)
@@ -91,20 +91,13 @@ func (c *Client) runWrite(
 	return err
 }
 
-// checkWritable refuses early what the servers and the commit would refuse after the upload.
-func (c *Client) checkWritable(ctx context.Context, bucket, key string) error {
+// checkWritable refuses early what the servers and the commit would refuse after the upload. It sets the request's Scope.
+func (c *Client) checkWritable(ctx context.Context, request *writeRequest) (err error) {
+	bucket, key := request.Bucket, request.Binding.Key
 	if err := validateName(bucket, key); err != nil {
 		return err
 	}
-	if !c.cluster.Credentials.GetSelf().CanWrite(bucket) {
-		// The operator may have published a certificate with the grant. If the catalog cannot tell, the refusal stands.
-		renewalContext, cancel := context.WithTimeout(ctx, min(c.engine.Timeout, 2*time.Second))
-		_ = c.cluster.Catalog.RenewCertificate(renewalContext)
-		cancel()
-	}
-	self := c.cluster.Credentials.GetSelf()
-	if err := self.RequireGrant(self.CanWrite(bucket), "write", bucket); err != nil {
-		c.cluster.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
+	if request.Scope, err = c.findWriteScope(ctx, bucket, key); err != nil {
 		return err
 	}
 	c.cluster.Catalog.PrepareMutation()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -83,7 +84,7 @@ func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions C
 
 // checkRewritable refuses before the transfer what the commit would refuse.
 func (c *Client) checkRewritable(ctx context.Context, bucket, key string) error {
-	if err := c.checkWritable(ctx, bucket, key); err != nil {
+	if err := c.checkWritable(ctx, &writeRequest{Bucket: bucket, Binding: segment.Binding{Key: key}}); err != nil {
 		return err
 	}
 	if !c.cluster.Credentials.GetSelf().CanAdminister(bucket) {

@@ -49,6 +49,8 @@ const (
 	AuditConfirmDestroyed    AuditAction = "confirm-destroyed"
 	AuditRequestScrub        AuditAction = "request-scrub"
 	AuditChangeHolder        AuditAction = "change-holder"
+	AuditCreateGrant         AuditAction = "create-grant"
+	AuditRevokeGrant         AuditAction = "revoke-grant"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -60,6 +62,7 @@ var AuditActions = []AuditAction{
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
 	AuditChangeHolder,
+	AuditCreateGrant, AuditRevokeGrant,
 }
 
 // AuditRecord is one entry of the audit log.
@@ -140,6 +143,12 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{Action: AuditDeleteBucket, Bucket: m.DeleteBucket.Name}
 	case m.ConfigureBucket != nil:
 		return Access{Action: AuditConfigureBucket, Bucket: m.ConfigureBucket.Name}
+	case m.CreateGrant != nil:
+		return Access{AuditCreateGrant, m.CreateGrant.Signed.Grant.Bucket, m.CreateGrant.Signed.Grant.Prefix}
+	case m.AddNames != nil:
+		return Access{Action: AuditCreateGrant, Bucket: m.AddNames.Bucket}
+	case m.RevokeGrant != nil:
+		return Access{Action: AuditRevokeGrant, Bucket: m.RevokeGrant.Bucket}
 	case m.ExtendRetention != nil:
 		return Access{Action: AuditRead, Bucket: m.ExtendRetention.Head.Descriptor.Bucket}
 	default:

@@ -34,7 +34,7 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return m.Purge.Authorize(peer)
 	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
-	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil:
+	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil, m.AddNames != nil:
 		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket

@@ -118,6 +118,9 @@ func (v *Version) CheckReadableBy(purpose LookupPurpose) error {
 	if v != nil && v.Sources != nil && purpose&WithSources == 0 {
 		return NewUpgradeClientError("the version")
 	}
+	if v != nil && v.Head.Descriptor.HasScope() && purpose&WithSources == 0 {
+		return errcode.New(errcode.Invalid, "the version was written under a prefix grant, so release 0.4.0 cannot read it; upgrade this client or gateway")
+	}
 	return nil
 }
 

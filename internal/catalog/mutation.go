@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -74,6 +75,11 @@ type Mutation struct {
 	// ExtendUpload and RenewStream need format 5.
 	ExtendUpload *ExtendUploadRequest `cbor:"100,keyasint,omitempty"`
 	RenewStream  *UploadReference     `cbor:"101,keyasint,omitempty"`
+
+	// CreateGrant, RevokeGrant and AddNames need format 5.
+	CreateGrant *CreateGrantRequest `cbor:"90,keyasint,omitempty"`
+	RevokeGrant *grant.Revocation   `cbor:"91,keyasint,omitempty"`
+	AddNames    *AddNamesRequest    `cbor:"92,keyasint,omitempty"`
 
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`

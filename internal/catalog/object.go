@@ -51,6 +51,8 @@ type WrittenSegment struct {
 	HasResentShares bool `cbor:",omitempty"`
 	// StartMapVersion is the Version of a map that the writer had before it sent the first share, or 0.
 	StartMapVersion uint64 `cbor:",omitempty"`
+	// NameProof is the result of segment.WriteKey.SignName for the mutation's key. Without it, no prefix grant covers the segment.
+	NameProof []byte `cbor:",omitempty"`
 }
 
 // VersionSummary describes a version without its segments.

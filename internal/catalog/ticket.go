@@ -17,5 +17,6 @@ func (m *Mutation) NeedsTicket() bool {
 	if m.ExtendUpload != nil {
 		return len(m.ExtendUpload.Parts) > 0
 	}
-	return m.RenewStream == nil && m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
+	return m.CreateGrant == nil && m.RevokeGrant == nil && m.AddNames == nil &&
+		m.RenewStream == nil && m.ExtendRetention == nil && m.Abandon == nil && m.Move == nil && m.RecordReads == nil && m.ConfirmCertificate == nil && m.RecordScrubRequest == nil
 }

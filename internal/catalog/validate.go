@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -13,8 +14,11 @@ import (
 // Validate returns errcode.ErrInvalid unless the mutation is well formed and within the limits.
 // It checks everything that does not depend on the catalog's state.
 func (m *Mutation) Validate(config *topology.Config) error {
-	if count := m.countOperations(); count != 1 {
+	if count := m.CountOperations(); count != 1 {
 		return newInvalidError("a mutation has %d operations that this release knows; expected 1", count)
+	}
+	if err := m.checkScopes(); err != nil {
+		return err
 	}
 	switch {
 	case m.Commit != nil:
@@ -47,6 +51,12 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return m.Purge.Validate()
 	case m.ConfirmErasure != nil:
 		return m.ConfirmErasure.validate()
+	case m.CreateGrant != nil:
+		return m.CreateGrant.validate()
+	case m.RevokeGrant != nil:
+		return ValidateBucketName(m.RevokeGrant.Bucket)
+	case m.AddNames != nil:
+		return m.AddNames.validate()
 	case m.Abandon != nil:
 		return m.Abandon.validate()
 	case m.Move != nil:
@@ -68,7 +78,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	}
 }
 
-func (m *Mutation) countOperations() int {
+// CountOperations returns the number of pointers that are set.
+func (m *Mutation) CountOperations() int {
 	count := 0
 	fields := reflect.ValueOf(m).Elem()
 	for index := range fields.NumField() {
@@ -93,6 +104,7 @@ func (w *WrittenSegment) validateLimits(config *topology.Config, expectedPartNum
 	}
 	return cmp.Or(
 		ValidateBucketName(record.Descriptor.Bucket),
+		checkRange("length of the name's proof", len(w.NameProof), 0, segment.NameProofSize),
 		checkRange("data length", record.DataLength, 0, MaxDataLength),
 		checkRange("trailer length", record.TrailerLength, 0, MaxTrailerLength),
 		checkRange("part number", record.PartNumber, expectedPartNumber, expectedPartNumber),

@@ -16,7 +16,7 @@ import (
 func TestMissingGrantExitsWithCode5AtOnce(t *testing.T) {
 	const (
 		reads = "get B/a/key out; get -r B out; sync B ./out; ls B; ls --versions B; ls --reduced B; stat B/a/key; check-md5 list.md5 B; " +
-			"undelete -r B; rewrite -r B; sync ./in B/new; rm -r B/a; rm -r --purge --dry-run B/a"
+			"undelete -r B; rewrite -r B; rm -r B/a; rm -r --purge --dry-run B/a"
 		writes       = "put in/file B/new; put -r in B/new; sync ./in B/new; rm B/a/key; rm -r B/a; rewrite B/a/key; rm --purge --dry-run B/a/key"
 		destructions = "rm --purge B/a/key; rm -r --purge B/a; rm --purge --dry-run B/a/key; rm -r --purge --dry-run B; rm -r --purge --dry-run B/absent; " +
 			"rm --purge --keys-from B.keys; rm --purge --dry-run --keys-from B.keys; rewrite B/a/key; bucket delete B; bucket versioning B on"

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/cli/ca"
 	"github.com/tinmoor/coset/internal/cli/object"
+	"github.com/tinmoor/coset/internal/cli/sharing"
 	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
@@ -37,6 +38,7 @@ func newRootCommand() *cobra.Command {
 		object.NewRewriteCommand(flags),
 		object.NewUndeleteCommand(flags),
 		object.NewBucketCommand(flags),
+		sharing.NewGrantCommand(flags),
 		admin.NewCommand(flags),
 		newGatewayCommand(flags),
 		newBenchCommand(flags),

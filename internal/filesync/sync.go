@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset"
@@ -19,8 +20,13 @@ type Syncer struct {
 	Client                                  *coset.Client
 	// IgnoresPurgesUntil is that of coset.Conditions.
 	IgnoresPurgesUntil time.Time
+	// JournalDirectory holds what a client without the read grant remembers of its uploads. It has a default.
+	JournalDirectory string
 	// Output gets a line for each copied file, and ErrorOutput one for each failure.
 	Output, ErrorOutput io.Writer
+
+	// isReadDenied is set once the lookup of a key was refused.
+	isReadDenied atomic.Bool
 
 	mutex        sync.Mutex
 	actionCounts [actionSkip + 1]int

@@ -30,7 +30,9 @@ var uploadMarker = coset.Metadata{metadata.ChangeStampName: ""}
 // uploadParts continues an unfinished upload, of whose parts it keeps those that have the checksum of the file's bytes.
 func (s *Syncer) uploadParts(ctx context.Context, state *fileUpload, entries coset.Metadata) (err error) {
 	var storedParts map[int]coset.PartInfo
-	if state.conflictCount < maxSharedAttempts {
+	if state.journal != nil {
+		state.unfinished, storedParts, err = s.resumeJournaledUpload(ctx, state)
+	} else if state.conflictCount < maxSharedAttempts {
 		state.unfinished, storedParts, err = s.resumeUpload(ctx, state.target)
 	} else if err = s.abortUpload(ctx, state); err == nil {
 		state.unfinished, err = s.Client.CreateUpload(ctx, state.target.Bucket, state.target.Key, nil)
@@ -61,7 +63,7 @@ func (s *Syncer) uploadParts(ctx context.Context, state *fileUpload, entries cos
 		}
 		inputs = append(inputs, input)
 		group.Go(func() (err error) {
-			parts[index], checksums[index], err = s.uploadPart(partContext, state.unfinished, index+1, input, storedParts[index+1])
+			parts[index], checksums[index], err = s.uploadPart(partContext, state, index+1, input, storedParts[index+1])
 			state.progress.byteCount.Add(length)
 			return err
 		})
@@ -78,27 +80,39 @@ func (s *Syncer) uploadParts(ctx context.Context, state *fileUpload, entries cos
 	}
 	maps.Copy(entries, wholeHashes.GetMetadata())
 	entries[metadata.SHA256Name] = metadata.FormatCompositeChecksum(sha256.New(), checksums)
-	_, err = s.Client.CompleteUpload(ctx, state.unfinished, parts, coset.CompleteOptions{Conditions: state.conditions, Metadata: entries})
+	_, err = s.Client.CompleteUpload(ctx, state.unfinished, parts, coset.CompleteOptions{Conditions: state.getConditions(), Metadata: entries})
+	if entry := state.journal; err == nil && entry != nil {
+		return entry.update(func() { entry.Upload, entry.Parts = coset.UploadID{}, nil })
+	}
 	return err
 }
 
 // uploadPart sends input as the part number, unless stored has its SHA-256. It returns the part and that checksum.
 func (s *Syncer) uploadPart(
-	ctx context.Context, upload coset.Upload, number int, input *localfs.VerifiedReader, stored coset.PartInfo,
+	ctx context.Context, state *fileUpload, number int, input *localfs.VerifiedReader, stored coset.PartInfo,
 ) (coset.PartInfo, []byte, error) {
 	hashes := localfs.ContentHashes{metadata.SHA256Name: sha256.New()}
 	if err := input.CopyPass(ctx, hashes); err != nil {
 		return coset.PartInfo{}, nil, err
 	}
 	expected := hashes.GetMetadata()
-	if stored.Number == number {
-		// A part that cannot be read is sent again.
-		if actual, _ := s.Client.ReadPartMetadata(ctx, stored); maps.Equal(actual, expected) {
-			return stored, hashes[metadata.SHA256Name].Sum(nil), nil
-		}
+	if stored.Number == number && s.hasMetadata(ctx, state, stored, expected) {
+		return stored, hashes[metadata.SHA256Name].Sum(nil), nil
 	}
-	part, err := s.Client.PutPart(ctx, upload, number, input, coset.PartOptions{Metadata: expected})
+	part, err := s.Client.PutPart(ctx, state.unfinished, number, input, coset.PartOptions{Metadata: expected})
+	if err == nil && state.journal != nil {
+		err = state.journal.addPart(part, expected)
+	}
 	return part, hashes[metadata.SHA256Name].Sum(nil), err
+}
+
+// hasMetadata is false for a part that cannot be read, which is then sent again.
+func (s *Syncer) hasMetadata(ctx context.Context, state *fileUpload, part coset.PartInfo, expected coset.Metadata) bool {
+	if state.journal != nil {
+		return state.journal.hasPart(part, expected)
+	}
+	actual, _ := s.Client.ReadPartMetadata(ctx, part)
+	return maps.Equal(actual, expected)
 }
 
 // abortUpload frees the parts of the last attempt, if they still exist.

@@ -32,6 +32,16 @@ type fileUpload struct {
 	isObjectNewer bool
 	// unfinished is the multipart upload of the last attempt, if any.
 	unfinished coset.Upload
+	// journal is nil if the client may read the whole bucket. session is the journal's for the last attempt.
+	journal *journalEntry
+	session uint64
+}
+
+// getConditions returns the conditions of the commit.
+func (u *fileUpload) getConditions() coset.Conditions {
+	conditions := u.conditions
+	conditions.WriterSession = u.session
+	return conditions
 }
 
 func (s *Syncer) UploadTree(ctx context.Context, directory string, target objectpath.Path) error {
@@ -44,7 +54,14 @@ func (s *Syncer) UploadTree(ctx context.Context, directory string, target object
 	}
 	defer s.writeDeferredRecords()
 	return transferLocalTree(ctx, s.ErrorOutput, directory, target, s.Excluded, func(ctx context.Context, file *localfs.InputFile, target objectpath.Path, progress *Progress) error {
-		return s.syncFile(ctx, &fileUpload{file: file, target: target, progress: progress}, bucket)
+		upload := &fileUpload{file: file, target: target, progress: progress}
+		if !s.Client.CanRead(bucket.Name) {
+			var err error
+			if upload.journal, err = s.loadJournalEntry(target); err != nil {
+				return err
+			}
+		}
+		return s.syncFile(ctx, upload, bucket)
 	})
 }
 
@@ -88,10 +105,16 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 	if s.MinAge.isTooRecent(file.Info.ModTime()) {
 		return actionSkip, nil
 	}
+	if upload.journal != nil && s.isReadDenied.Load() {
+		return s.compareWithJournal(ctx, upload, bucket)
+	}
+	// A prefix grant may allow the read.
 	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, WholeObject)
 	if errors.Is(err, coset.ErrNotFound) {
-		upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
-		return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), file.RequireNoWriter(s.MinAge.getQuietPeriod()))
+		return s.selectNewKey(ctx, upload)
+	} else if errors.Is(err, coset.ErrPermission) && upload.journal != nil {
+		s.isReadDenied.Store(true)
+		return s.compareWithJournal(ctx, upload, bucket)
 	} else if err != nil {
 		return actionCopy, err
 	}
@@ -119,6 +142,12 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 	return action, err
 }
 
+// selectNewKey is compareStoredObject for a key that does not exist.
+func (s *Syncer) selectNewKey(ctx context.Context, upload *fileUpload) (syncAction, error) {
+	upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
+	return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), upload.file.RequireNoWriter(s.MinAge.getQuietPeriod()))
+}
+
 func (s *Syncer) requireNotPurged(ctx context.Context, target objectpath.Path) error {
 	purgedAt, err := s.Client.GetPurgeRequestTime(ctx, target.Bucket, target.Key)
 	if err != nil || !purgedAt.After(s.IgnoresPurgesUntil) {
@@ -129,6 +158,11 @@ func (s *Syncer) requireNotPurged(ctx context.Context, target objectpath.Path) e
 }
 
 func (s *Syncer) uploadFile(ctx context.Context, upload *fileUpload) error {
+	if upload.journal != nil && s.isReadDenied.Load() {
+		if err := s.startJournalEntry(ctx, upload); err != nil {
+			return err
+		}
+	}
 	file := upload.file
 	entries := coset.Metadata{
 		metadata.ModificationTimeName: metadata.FormatModificationTime(file.Info.ModTime()), metadata.ModeName: metadata.FormatMode(file.Info.Mode()), metadata.ChangeStampName: file.ChangeStamp,
@@ -136,7 +170,7 @@ func (s *Syncer) uploadFile(ctx context.Context, upload *fileUpload) error {
 	if file.Info.Size() > 2*localfs.ResumeSize {
 		return s.uploadParts(ctx, upload, entries)
 	}
-	put := &Uploader{Client: s.Client, sealsSHA256: true, Options: coset.PutOptions{Conditions: upload.conditions, Metadata: entries}}
+	put := &Uploader{Client: s.Client, sealsSHA256: true, Options: coset.PutOptions{Conditions: upload.getConditions(), Metadata: entries}}
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func checkEndOfSessions(f *fixture) {
 	startDownload := func(person *fixture) io.Reader {
 		request, err := person.endpoint.NewRequest(f.Context(), "GET", "/"+f.bucket+"/A/large", nil)
 		require.NoError(f, err)
-		response, err := person.endpoint.HTTPClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+		response, err := person.endpoint.HTTPClient.Do(request)
 		require.NoError(f, err)
 		f.Cleanup(func() { _ = response.Body.Close() })
 		require.Equal(f, http.StatusOK, response.StatusCode)

@@ -13,12 +13,15 @@ import (
 // Permission is a set of operations on a bucket.
 type Permission uint8
 
-// The permissions. Admin includes the others; Write does not include Read. Operate exists for AllBuckets only.
+// The permissions. Admin includes the others, Read includes List, and Operate includes Audit. Write does not include Read.
+// Operate and Audit exist for AllBuckets only.
 const (
 	Read Permission = 1 << iota
 	Write
 	Admin
 	Operate
+	List
+	Audit
 )
 
 const (
@@ -28,18 +31,29 @@ const (
 	MaxGrantCount = 256
 	// operateGrant is the text of the Operate permission, which names no bucket.
 	operateGrant = "operate"
+	// auditGrant is the text of the Audit permission, which names no bucket.
+	auditGrant = "audit"
 )
 
 var (
 	// permissionNames[i] names the permission 1<<i.
-	permissionNames    = []string{"read", "write", "admin"}
+	permissionNames    = []string{"read", "write", "admin", operateGrant, "list", auditGrant}
 	grantBucketPattern = regexp.MustCompile(`^(\*|[a-z0-9][a-z0-9._-]{0,62})$`)
 )
+
+// clusterPermissions are those that name no bucket.
+const clusterPermissions = Operate | Audit
 
 // Grants maps a bucket name, or AllBuckets, to the permissions on it.
 type Grants map[string]Permission
 
 func (g Grants) hasPermission(bucket string, permission Permission) bool {
+	switch permission {
+	case List:
+		permission |= Read
+	case Audit:
+		permission |= Operate
+	}
 	return (g[bucket]|g[AllBuckets])&(permission|Admin) != 0
 }
 
@@ -88,7 +102,7 @@ func (g Grants) RemoveListed(other Grants) Grants {
 func (g Grants) Subtract(other Grants) Grants {
 	difference := Grants{}
 	for bucket, permissions := range g {
-		for _, permission := range []Permission{Read, Write, Admin, Operate} {
+		for _, permission := range []Permission{Read, Write, Admin, Operate, List, Audit} {
 			if permissions&permission != 0 && !other.hasPermission(bucket, permission) {
 				difference[bucket] |= permission
 			}
@@ -103,16 +117,16 @@ func ParseGrants(text string) (Grants, error) {
 	isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
 	grants := Grants{}
 	for _, field := range strings.FieldsFunc(strings.ToLower(text), isSeparator) {
-		if field == operateGrant {
-			grants[AllBuckets] |= Operate
+		if field == operateGrant || field == auditGrant {
+			grants[AllBuckets] |= 1 << slices.Index(permissionNames, field)
 			continue
 		}
 		bucket, names, _ := strings.Cut(field, ":")
 		for name := range strings.SplitSeq(names, "+") {
 			index := slices.Index(permissionNames, name)
-			if index < 0 || !grantBucketPattern.MatchString(bucket) {
-				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, "+
-					"with * for all buckets, or %s", field, operateGrant)
+			if index < 0 || clusterPermissions&(1<<index) != 0 || !grantBucketPattern.MatchString(bucket) {
+				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:list, BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, "+
+					"with * for all buckets, or %s or %s", field, operateGrant, auditGrant)
 			}
 			grants[bucket] |= 1 << index
 		}
@@ -129,12 +143,11 @@ func (g Grants) String() string {
 	for _, bucket := range slices.Sorted(maps.Keys(g)) {
 		var names []string
 		for index, name := range permissionNames {
-			if g[bucket]&(1<<index) != 0 {
+			if g[bucket]&clusterPermissions&(1<<index) != 0 {
+				fields = append(fields, name)
+			} else if g[bucket]&(1<<index) != 0 {
 				names = append(names, name)
 			}
-		}
-		if g[bucket]&Operate != 0 {
-			fields = append(fields, operateGrant)
 		}
 		if len(names) > 0 {
 			fields = append(fields, bucket+":"+strings.Join(names, "+"))

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"regexp"
 	"slices"
 	"time"
@@ -95,6 +96,18 @@ func (p *Peer) IsServer() bool { return p.Kind == Server && !p.Server.IsSpare() 
 
 // CanRead reports whether the peer may read and list the bucket.
 func (p *Peer) CanRead(bucket string) bool { return p.hasPermission(bucket, Read) }
+
+// CanList reports whether the peer may see the bucket's keys, sizes and times.
+func (p *Peer) CanList(bucket string) bool { return p.hasPermission(bucket, List) }
+
+// CanAudit reports whether the peer may read the whole audit log.
+func (p *Peer) CanAudit() bool { return p.hasPermission(AllBuckets, Audit) }
+
+// HasNarrowPermission reports whether the certificate lists List or Audit, with which release 0.4.0 cannot parse it.
+func (p *Peer) HasNarrowPermission() bool {
+	listed := p.GetGrantsAt(time.Time{}).Union(p.PreviousGrants)
+	return slices.ContainsFunc(slices.Collect(maps.Values(listed)), func(permissions Permission) bool { return permissions&(List|Audit) != 0 })
+}
 
 // CanWrite reports whether the peer may write and delete objects in the bucket.
 func (p *Peer) CanWrite(bucket string) bool { return p.hasPermission(bucket, Write) }

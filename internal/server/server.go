@@ -24,6 +24,8 @@ import (
 	"github.com/tinmoor/coset/internal/devcluster/netfault"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fdlimit"
+	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/grant/enforcer"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/repair"
@@ -173,9 +175,17 @@ func (s *Server) startServices() (err error) {
 	if err := s.renewOutdatedCertificate(); err != nil {
 		return errors.Join(err, listener.Close())
 	}
+	revocations, err := enforcer.OpenRevocationSet(s.options.FS, s.config.DataDirectory)
+	logRevocationError := func(err error) { logger.Warn("the stored revocations of grants may be incomplete", "error", err) }
+	if err != nil {
+		logRevocationError(err)
+	}
+	revocations.RegisterHandlers(s.TransportServer)
+	grants := grant.NewVerifier(s.Credentials, revocations.Contains)
 	s.CatalogService, err = service.New(service.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog,
 		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop, CheckBootstrap: s.checkBootstrap,
+		Grants: grants,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())
@@ -217,7 +227,7 @@ func (s *Server) startServices() (err error) {
 		IsTooSlow:    func() bool { return new(s.getHeartbeat()).HasUnusableLatency() },
 		ObserveProbe: s.collector.ObserveProbe, CheckPurge: s.collector.CheckPurge, ObserveRequest: s.throttle.ObserveClientRequest,
 		IsDiskRegistered: s.Monitor.IsDiskRegistered, WaitForDiskRegistration: s.Monitor.WaitForDiskRegistration,
-		ListProtectedBuckets: s.collector.ListProtectedBuckets,
+		ListProtectedBuckets: s.collector.ListProtectedBuckets, Grants: enforcer.NewGate(s.ctx, s.Credentials, s.Catalog, grants),
 	})
 	s.CodewordChecker = scrub.New(scrub.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
@@ -240,6 +250,7 @@ func (s *Server) startServices() (err error) {
 		IsDiskWorking: func() bool { return s.Store.GetMonitor().GetHealth().Failure == nil },
 	})
 	s.tasks.Go(func() { s.stop(takeovers.Run(s.ctx)) })
+	s.tasks.Go(func() { revocations.FollowCatalog(s.ctx, s.Catalog, logRevocationError) })
 	s.tasks.Go(func() { s.binding.runChecks(s.ctx, s.Monitor.GetReadyChannel()) })
 	s.tasks.Go(func() { s.stop(s.TransportServer.Serve(listener)) })
 	logger.Info("server started", "address", listener.Addr(), "share_count", s.Store.GetUsage().ShareCount)

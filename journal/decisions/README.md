@@ -40,6 +40,7 @@
 - [One supported predecessor, and one offline migration](one-predecessor.md)
 - [Packed local repair](packed-local-repair.md)
 - [The client's token pins a download](pinned-ranges.md)
+- [Prefix grants and people](prefix-grants.md)
 - [Durable audit records without a leader](read-records.md)
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)

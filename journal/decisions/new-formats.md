@@ -158,6 +158,8 @@ holds. The digests hide the old name only as far as it cannot be guessed. A rena
 
 ### What a share server checks for a prefix grant
 
+[What was built](prefix-grants.md) differs: the scope is the hash of the grant's prefix, and a statement names one segment.
+
 | Option | Why not |
 |---|---|
 | A permit from two voters | A leader can send a follower a forged snapshot, and then has two voters. Its expiry needs a clock |

@@ -1,5 +1,6 @@
 # Reviews
 
+- [Review of the design of access](access-design.md)
 - [The baseline](baseline.md)
 - [Measuring again after signed rows](benchmarks.md)
 - [Check of the catalog's lineage](catalog-lineage-check.md)

@@ -40,7 +40,7 @@ func TestInterop(t *testing.T) {
 
 	t.Run("healthy", func(t *testing.T) {
 		scripts := map[string]string{}
-		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript", "overwrite", "moves", "settings", "people"} {
+		for _, name := range []string{"regions", "htslib", "awscli", "boto3", "rclone", "s3cmd", "arrow", "javascript", "overwrite", "moves", "settings", "people", "sharing"} {
 			scripts[name] = readScript(t, name)
 		}
 		for name, script := range scripts {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -58,6 +59,12 @@ func describeAccess(request any) catalog.Access {
 		return describeAccess(&request.Upload)
 	case *catalog.UploadReference:
 		return catalog.Access{Action: catalog.AuditStat, Bucket: request.Bucket, Key: request.Key}
+	case *catalog.EvidenceRequest:
+		return catalog.Access{Action: catalog.AuditWrite, Bucket: request.Bucket, Key: request.Key}
+	case *catalog.UnnamedRequest:
+		return catalog.Access{Action: catalog.AuditCreateGrant, Bucket: request.Bucket, Key: request.Prefix}
+	case *grant.Revocation:
+		return catalog.Access{Action: catalog.AuditRevokeGrant, Bucket: request.Bucket}
 	case *catalog.BucketReference:
 		return catalog.Access{Action: catalog.AuditStat, Bucket: request.Name}
 	case *catalog.ListPurgedRequest:

@@ -18,6 +18,7 @@ var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the
 
 func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+	handler = withGrants(s, handler)
 	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		value, err := handler(withLab(ctx, peer), peer, request)
 		if auditErr := s.auditRequest(ctx, peer, request, value, err); auditErr != nil {

@@ -72,7 +72,7 @@ func (s *Service) handleBucketHint(_ context.Context, peer *identity.Peer, reque
 
 func (s *Service) registerBucketQueries() {
 	authorizeListing := func(peer *identity.Peer, request *catalog.ListRequest) error {
-		return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
+		return cmp.Or(request.Validate(), requireLister(peer, request.Bucket))
 	}
 	registerQuery(s, catalog.ListReducedEndpoint, authorizeListing,
 		func(view *queries.View, _ *identity.Peer, request *catalog.ListRequest) (*catalog.ListResponse, error) {
@@ -97,7 +97,8 @@ func (s *Service) registerBucketQueries() {
 		})
 	registerQuery(s, catalog.BucketsEndpoint, requireClient,
 		func(view *queries.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
-			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) }), nil
+			hasPrefixGrant := s.grants.NewDecision(view).NewBucketFilter(peer)
+			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) || hasPrefixGrant(name) }), nil
 		})
 	registerQuery(s, catalog.RetiredDisksEndpoint, requireClient,
 		func(view *queries.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {
@@ -113,7 +114,7 @@ func (s *Service) registerBucketQueries() {
 	registerQuery(s, catalog.AuditEndpoint,
 		func(peer *identity.Peer, query *catalog.AuditQuery) error {
 			bucket := cmp.Or(query.Bucket, identity.AllBuckets)
-			return peer.RequireGrant(peer.CanAdminister(bucket) || peer.CanOperate(), "admin", bucket)
+			return peer.RequireGrant(peer.CanAdminister(bucket) || peer.CanAudit(), "admin", bucket)
 		},
 		func(view *queries.View, _ *identity.Peer, query *catalog.AuditQuery) (*catalog.AuditPage, error) {
 			return view.ListAuditRecords(query), nil
@@ -134,7 +135,7 @@ func (s *Service) registerUploadQueries() {
 		})
 	registerQuery(s, catalog.UploadsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListUploadsRequest) error {
-			return cmp.Or(request.Validate(), requireAnyGrant(peer, request.Bucket))
+			return cmp.Or(request.Validate(), requireReaderOrWriter(peer, request.Bucket))
 		},
 		func(view *queries.View, _ *identity.Peer, request *catalog.ListUploadsRequest) (*catalog.ListUploadsResponse, error) {
 			return view.ListUploads(request)
@@ -145,12 +146,13 @@ func (s *Service) registerSegmentQueries() {
 	registerQuery(s, catalog.SegmentsEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
 		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
-			return new(view.GetSegmentPlacements(*ids, func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) })), nil
+			isVisible := func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) }
+			return new(view.GetSegmentPlacements(*ids, s.grants.NewDecision(view).NewSegmentFilter(peer, isVisible))), nil
 		})
 	registerQuery(s, catalog.SourcesEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
 		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]catalog.SegmentRecord, error) {
-			return new(view.GetSources(*ids, peer.CanRead)), nil
+			return new(view.GetSources(*ids, s.grants.NewDecision(view).NewSegmentFilter(peer, peer.CanRead))), nil
 		})
 	registerQuery(s, catalog.IndexEndpoint,
 		func(peer *identity.Peer, _ *catalog.IndexRequest) error { return requireServerOrOperator(peer) },

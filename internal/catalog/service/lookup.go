@@ -18,7 +18,7 @@ import (
 )
 
 func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.Version, error) {
-	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
+	if err := authorizeLookup(peer, request.Bucket, request.Key, request.Purpose); err != nil {
 		return nil, err
 	}
 	version, err := readInQueue(ctx, s, s.admission.lookups, func(view *queries.View) (*catalog.Version, error) {
@@ -34,14 +34,14 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 func (s *Service) registerPartPages() {
 	registerQuery(s, catalog.PartPagesEndpoint, requireClient,
 		func(view *queries.View, peer *identity.Peer, request *catalog.PartPagesRequest) (*[]catalog.PartPage, error) {
-			return new(view.GetPartPages(request, peer.CanRead)), nil
+			return new(view.GetPartPages(request, s.grants.NewDecision(view).NewSegmentFilter(peer, peer.CanRead))), nil
 		})
 }
 
 func (s *Service) registerRecentReplacement() {
 	registerQuery(s, catalog.RecentReplacementEndpoint,
 		func(peer *identity.Peer, key *catalog.KeyReference) error {
-			return authorizeLookup(peer, key.Bucket, key.Key)
+			return authorizeLookup(peer, key.Bucket, key.Key, catalog.LookupForData)
 		},
 		func(view *queries.View, _ *identity.Peer, key *catalog.KeyReference) (*bool, error) {
 			return new(view.HasRecentReplacement(key, s.options.Credentials.GetConfig().Timing.Retention)), nil
@@ -56,7 +56,7 @@ const (
 
 // registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
 func (s *Service) registerStampedLookup() {
-	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, s.handleStampedLookup)
+	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, withGrants(s, s.handleStampedLookup))
 	// With this context, a lookup fails without an effect instead of waiting for an unapplied write, its admission or a sync.
 	expired, cancel := context.WithCancel(context.Background())
 	cancel()
@@ -80,7 +80,7 @@ func (s *Service) registerStampedLookup() {
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 	request *catalog.StampedLookupRequest) (*catalog.StampedLookupResponse, error) {
-	if err := authorizeLookup(peer, request.Bucket, request.Key); err != nil {
+	if err := authorizeLookup(peer, request.Bucket, request.Key, request.Purpose); err != nil {
 		return nil, err
 	}
 	if err := s.checkServing(); err != nil {

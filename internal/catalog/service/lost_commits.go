@@ -124,3 +124,25 @@ func sumZoneCounts(config *topology.Config, counts map[topology.GroupID]int, sel
 	}
 	return sum
 }
+
+// runRevocationSurvey returns once a restored state has the revocations that servers have stored, or ctx ends. Only the leader runs it.
+func (s *Service) runRevocationSurvey(ctx context.Context) {
+	for {
+		needsSurvey, err := readLocal(s, (*queries.View).NeedsRevocationSurvey)
+		if err == nil && !needsSurvey {
+			return
+		}
+		if summary := s.machine.GetSummary(); summary != nil && needsSurvey {
+			err = s.grants.SurveyRevocations(ctx, s.options.Client, summary.Map.RestoreEpoch, func(survey *commands.RevocationSurvey) error {
+				_, err := s.proposeCommand(ctx, &commands.Command{MergeRevocations: survey})
+				return err
+			})
+		}
+		if err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("collect the revocations of grants", "error", err)
+		}
+		if wait.Sleep(ctx, lostCommitCallTimeout) != nil {
+			return
+		}
+	}
+}

@@ -58,6 +58,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if s.controller.Load() == nil {
 		return nil, errNotServing
 	}
+	if err := s.grants.VerifyMutation(s.getMap(), peer, mutation); err != nil {
+		return nil, err
+	}
 	if mutation.UsesExtents() {
 		if err := s.getMap().RequireFormat5("an extent"); err != nil {
 			return nil, errcode.New(errcode.Invalid, "%v", err)

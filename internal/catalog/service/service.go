@@ -15,6 +15,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/readlog"
 	"github.com/tinmoor/coset/internal/catalog/state"
@@ -23,6 +24,7 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -47,6 +49,8 @@ type Options struct {
 	Logger        *slog.Logger
 	// OnFailure is called once if a disk error stops this server's voter.
 	OnFailure func(error)
+	// Grants applies the server's revocations. It is optional.
+	Grants *grant.Verifier
 	// CheckBootstrap, if set, must return nil before this server, as the leader, creates an empty catalog.
 	CheckBootstrap func(context.Context) error
 }
@@ -58,6 +62,7 @@ type Service struct {
 	machine           *state.Machine
 	reads             *readlog.Log
 	denials           denialLimiter
+	grants            *grantaccess.Voter
 	admission         admission
 	backups           backupSessions
 	ordering          ordering.Table
@@ -96,6 +101,7 @@ func New(options Options) (*Service, error) {
 		return nil, err
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.registerGrants()
 	s.registerHandlers()
 	s.workers.Go(s.watchLeadership)
 	s.workers.Go(func() { s.reads.Run(s.ctx) })

@@ -12,7 +12,7 @@ import (
 func (s *Service) registerVersionQueries() {
 	registerQuery(s, catalog.VersionsEndpoint,
 		func(peer *identity.Peer, request *catalog.ListVersionsRequest) error {
-			return cmp.Or(request.Validate(), requireReader(peer, request.Bucket))
+			return cmp.Or(request.Validate(), requireLister(peer, request.Bucket))
 		},
 		func(view *queries.View, _ *identity.Peer, request *catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
 			if err := s.checkNotBlocked(view, request.Bucket); err != nil {

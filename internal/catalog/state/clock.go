@@ -58,6 +58,8 @@ func (t *execution) runDueTasks(budget int) int {
 			t.ScheduleTask(t.Counters.Clock+t.Config.Timing.Retention, due)
 		} else if due.Upload != nil {
 			t.ExpireUpload(due.Upload, due.PartList)
+		} else if due.Grant != nil {
+			t.ForgetGrant(due.Grant)
 		} else if due.Expiry != nil {
 			budget = t.ExpireVersions(due.Expiry, budget)
 		} else if budget = t.EndRetention(due, budget); budget <= 0 {

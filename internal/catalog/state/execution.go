@@ -56,6 +56,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		return t.UpdateLocations(command.UpdateLocations)
 	case command.RecordLostCommits != nil:
 		t.recordLostCommits(command.RecordLostCommits)
+	case command.MergeRevocations != nil:
+		t.MergeRevocations(command.MergeRevocations)
 	case command.RecordRecovery != nil:
 		t.recordRecovery(command.RecordRecovery)
 	default:
@@ -130,6 +132,12 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.AbortUpload(mutation.AbortUpload)
 	case mutation.ExtendRetention != nil:
 		return t.ExtendRetention(mutation.ExtendRetention.Head.Descriptor.ComputeID())
+	case mutation.CreateGrant != nil:
+		return t.CreateGrant(mutation.CreateGrant)
+	case mutation.RevokeGrant != nil:
+		return t.RevokeGrant(mutation.RevokeGrant)
+	case mutation.AddNames != nil:
+		t.AddNames(mutation.AddNames)
 	case mutation.Abandon != nil:
 		t.AbandonSegments(mutation.Abandon)
 	case mutation.Move != nil:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -67,10 +68,10 @@ func TestPagesLastAsLongAsTheirHead(t *testing.T) {
 	head, _ := h.commitParts("key", catalog.PartsPerPage+1, true)
 	request := &catalog.PartPagesRequest{Head: head.Descriptor.ComputeID(), Range: catalog.ByteRange{Length: math.MaxInt64}}
 	view := &queries.View{Reader: h.database}
-	isVisible := func(string) bool { return true }
+	isVisible := func(segment.ID, string) bool { return true }
 	h.requireCode(errcode.OK, makeDelete("key"))
 	require.Len(t, view.GetPartPages(request, isVisible), 2)
-	require.Empty(t, view.GetPartPages(request, func(string) bool { return false }))
+	require.Empty(t, view.GetPartPages(request, func(segment.ID, string) bool { return false }))
 	h.advanceClock(2 * h.config.Timing.Retention)
 	require.Empty(t, view.GetPartPages(request, isVisible))
 	require.Empty(t, view.ListPages(request.Head, 0, math.MaxInt64))

@@ -40,6 +40,7 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	// The lost history may have newer backups of every restored version.
 	t.Counters.BackupSequence, t.Counters.BackedUpUntil = t.Counters.AuditSequence, max(t.Counters.BackedUpUntil, t.GetLatestTime())
 	t.blockReads()
+	t.SuspendGrants()
 	t.AppendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.Counters.Totals.ObjectCount))
 	if t.HasFormat5() {
 		t.DeleteRecord(schema.GroupTimersKey)

@@ -235,7 +235,7 @@ func TestPurgeWaitsForARetentionThatBeganInFormat1(t *testing.T) {
 	for _, isRegistered := range []bool{true, false} {
 		page, err = h.ListPurged(request, true)
 		require.NoError(t, err)
-		require.Equal(t, isRegistered, h.GetSegmentPlacements([]segment.ID{old.Descriptor.ComputeID()}, func(string) bool { return true })[0] != 0)
+		require.Equal(t, isRegistered, h.GetSegmentPlacements([]segment.ID{old.Descriptor.ComputeID()}, func(segment.ID, string) bool { return true })[0] != 0)
 		require.Equal(t, isRegistered, page.Next != nil)
 		h.advanceClock(testRetention)
 	}

@@ -34,6 +34,7 @@ func NewSyncCommand(flags *base.Flags) *cobra.Command {
 	set.BoolVar(&s.IsDryRun, "dry-run", false, "print what would be copied, and copy nothing")
 	set.BoolVarP(&s.ComparesChecksums, "checksum", "c", false, "compare sizes and checksums, not modification times")
 	set.BoolVarP(&s.SkipsNewer, "update", "u", false, "skip the files that are newer at the destination")
+	set.StringVar(&s.JournalDirectory, "journal", "", "`DIRECTORY` in which a client without the read grant remembers its uploads (default: coset/sync in your configuration directory)")
 	set.Var(&s.Excluded, "exclude", "ignore the files that match `PATTERN`, in the syntax of rclone; may be repeated")
 	set.Var((*minAgeFlag)(&s.MinAge), "min-age", "skip the files that were modified within `DURATION`, such as 15m or 2d, or after a date")
 	set.Var((*purgeLimitFlag)(&s.IgnoresPurgesUntil), "ignore-purges-until", "also upload the files whose key or prefix was last purged before `TIME`, a past date or timestamp")

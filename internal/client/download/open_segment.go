@@ -50,7 +50,10 @@ type openSegment struct {
 }
 
 // newSource verifies what can be verified of a catalog record before any share is read.
-func (d *Downloader) newSource(record *catalog.SegmentRecord, id segment.ID, bucket string) (*source, error) {
+func (d *Downloader) newSource(record *catalog.SegmentRecord, id segment.ID, bucket, key string) (*source, error) {
+	if err := record.Descriptor.CheckScope(key); err != nil {
+		return nil, err
+	}
 	if record.Descriptor.Bucket != bucket {
 		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment of bucket %q for bucket %q", record.Descriptor.Bucket, bucket)
 	}

@@ -85,7 +85,7 @@ func (d *Downloader) OpenPart(ctx context.Context, upload catalog.UploadReferenc
 	opened, ids := &Version{downloader: d, binding: binding, sources: map[segment.ID]*source{}}, slices.Compact(part.ListSources())
 	records, err := d.getSources(ctx, ids)
 	for index := 0; err == nil && index < len(records); index++ {
-		opened.sources[ids[index]], err = d.newSource(&records[index], ids[index], upload.Bucket)
+		opened.sources[ids[index]], err = d.newSource(&records[index], ids[index], upload.Bucket, upload.Key)
 	}
 	if err != nil {
 		return nil, err

@@ -33,7 +33,7 @@ func (v *Version) addSourceLocked(record *catalog.SegmentRecord, id segment.ID) 
 	if known := v.sources[id]; known != nil {
 		return known, nil
 	}
-	added, err := v.downloader.newSource(record, id, v.head.record.Descriptor.Bucket)
+	added, err := v.downloader.newSource(record, id, v.head.record.Descriptor.Bucket, v.binding.Key)
 	if err != nil {
 		return nil, err
 	}

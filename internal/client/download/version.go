@@ -63,7 +63,7 @@ type trailerLoad struct {
 // OpenSegment returns a Version that consists of one segment. It does no I/O.
 func (d *Downloader) OpenSegment(bucket string, binding segment.Binding, record catalog.SegmentRecord) (*Version, error) {
 	piece := manifest.NewSegmentPiece(&record, 0)
-	head, err := d.newSource(&record, piece.Source.ID, bucket)
+	head, err := d.newSource(&record, piece.Source.ID, bucket, binding.Key)
 	if err == nil {
 		err = head.checkPiece(&piece)
 	}

@@ -60,6 +60,8 @@ type attempt struct {
 	// Until reconnectDeadline, a failed dial does not drop its server.
 	reconnectDeadline time.Duration
 	hasResentShares   bool
+	// getNameProof returns catalog.WrittenSegment.NameProof.
+	getNameProof func() []byte
 	// aborted holds the servers that were sent shareapi.Abort.
 	aborted mrlrc.ShareSet
 }
@@ -72,7 +74,7 @@ func (u *Uploader) newAttempt(target target, request *WriteRequest, deadline *wr
 	}
 	code, err := target.config.GetCode(target.dimension)
 	descriptor := segment.Descriptor{
-		Writer: u.credentials.GetSelf().Name, Bucket: request.Bucket,
+		Writer: u.credentials.GetSelf().Name, Bucket: request.Bucket, Scope: request.Scope,
 		Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
 	}
 	return &attempt{
@@ -84,8 +86,9 @@ func (u *Uploader) newAttempt(target target, request *WriteRequest, deadline *wr
 	}, err
 }
 
-func (a *attempt) setWriteKey(key *segment.WriteKey) {
+func (a *attempt) setWriteKey(key *segment.WriteKey, objectKey string) {
 	a.writeKey, a.record.Descriptor = key, key.GetDescriptor()
+	a.getNameProof = sync.OnceValue(func() []byte { return key.SignName(objectKey) })
 }
 
 func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, deadline *writestate.Deadline) (*attempt, error) {
@@ -96,7 +99,7 @@ func (u *Uploader) newSegmentAttempt(target target, request *WriteRequest, deadl
 	if err != nil {
 		return nil, err
 	}
-	a.setWriteKey(a.encoder.WriteKey)
+	a.setWriteKey(a.encoder.WriteKey, request.Binding.Key)
 	return a, nil
 }
 
@@ -174,6 +177,7 @@ func (a *attempt) getWrittenSegment() catalog.WrittenSegment {
 func (a *attempt) describeSegmentLocked(acknowledgements []topology.DiskID) catalog.WrittenSegment {
 	return catalog.WrittenSegment{
 		Record: a.record, Acknowledgements: acknowledgements, HasResentShares: a.hasResentShares, StartMapVersion: a.clusterMap.Version,
+		NameProof: a.getNameProof(),
 	}
 }
 

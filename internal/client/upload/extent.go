@@ -75,7 +75,7 @@ func (w *extentWriter) newExtent(deadline *writestate.Deadline) (*extent, error)
 	if e.encoder, err = segment.NewExtentEncoder(a.code, a.record.Descriptor, target.servers, w.request.Binding, u.entropy); err != nil {
 		return nil, err
 	}
-	a.setWriteKey(e.encoder.WriteKey)
+	a.setWriteKey(e.encoder.WriteKey, w.request.Binding.Key)
 	a.extent, e.id = e, a.record.Descriptor.ComputeID()
 	e.pollTimer = time.AfterFunc(idleTimeout, func() { wait.SendSignal(w.signal) })
 	return e, nil

@@ -48,11 +48,12 @@ type pendingPiece struct {
 	location catalog.Piece
 }
 
-func (u *Uploader) newExtentWriter(ctx context.Context, upload catalog.UploadReference, minDimension int, isStream bool) *extentWriter {
+func (u *Uploader) newExtentWriter(ctx context.Context, upload catalog.UploadReference, first *WriteRequest, isStream bool) *extentWriter {
 	return &extentWriter{
 		uploader: u, ctx: ctx, isStream: isStream, signal: make(chan struct{}, 1),
 		request: WriteRequest{
-			Bucket: upload.Bucket, Binding: segment.Binding{Key: upload.Key, Upload: upload.ID, Role: segment.RoleExtent}, MinDimension: minDimension,
+			Bucket: upload.Bucket, Binding: segment.Binding{Key: upload.Key, Upload: upload.ID, Role: segment.RoleExtent},
+			MinDimension: first.MinDimension, Scope: first.Scope,
 		},
 	}
 }

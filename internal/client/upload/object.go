@@ -86,7 +86,7 @@ func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectReq
 	upload := catalog.UploadReference{Bucket: request.Bucket, Key: request.Binding.Key, ID: NewUploadID()}
 	streamContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	writer := u.newExtentWriter(streamContext, upload, request.MinDimension, true)
+	writer := u.newExtentWriter(streamContext, upload, &request.WriteRequest, true)
 	sink := &streamSink{uploader: u, hash: request.Hash, part: writer.startPart(ctx, 0, reader, func() bool { return true })}
 	defer sink.queue.Drain()
 	u.background.Go(func() { writer.renewStream(upload) })

@@ -132,7 +132,7 @@ func (m *Upload) appendPart(ctx context.Context, request WriteRequest, md5SizeLi
 	defer u.Budget.RemoveTransfer()
 	m.mutex.Lock()
 	if m.writer == nil {
-		m.writer = u.newExtentWriter(u.closing, m.reference, request.MinDimension, false)
+		m.writer = u.newExtentWriter(u.closing, m.reference, &request, false)
 	}
 	m.mutex.Unlock()
 	sink := &partSink{getTrailer: request.GetTrailer, hashed: m.Hasher.StartAttempt(request.Binding.PartNumber, reader, md5SizeLimit)}

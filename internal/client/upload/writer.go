@@ -20,7 +20,9 @@ import (
 type WriteRequest struct {
 	Bucket  string
 	Binding segment.Binding
-	Input   io.Reader
+	// Scope is zero unless the client writes under a prefix grant.
+	Scope segment.Scope
+	Input io.Reader
 	// SizeHint is the expected length of Input, or 0 if unknown.
 	SizeHint int64
 	// MinDimension, unless 0, makes the write wait while servers are down, instead of using a lower dimension.

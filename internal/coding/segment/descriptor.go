@@ -39,6 +39,8 @@ type Descriptor struct {
 	IsSigned bool
 	// IsExtent selects share format 3, whose rows belong to pieces. It requires IsSigned.
 	IsExtent bool
+	// Scope requires IsSigned.
+	Scope Scope
 }
 
 // ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
@@ -57,7 +59,10 @@ func (d Descriptor) ComputeID() ID {
 func (d Descriptor) appendFields(input []byte, label string) []byte {
 	input = appendString(appendString(appendString(input, label), d.Writer), d.Bucket)
 	input = binary.LittleEndian.AppendUint64(input, uint64(d.Dimension))
-	return binary.LittleEndian.AppendUint64(input, d.UploadEpoch)
+	if input = binary.LittleEndian.AppendUint64(input, d.UploadEpoch); d.HasScope() {
+		return append(input, d.Scope[:]...)
+	}
+	return input
 }
 
 // Role is the purpose of a segment within a version or an upload.

@@ -5,13 +5,17 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// A descriptor of format 1 is a CBOR array of its five fields. Later formats append their number.
+// A descriptor of format 1 is a CBOR array of its five fields. Later formats append their number, and then any Scope.
 const (
 	unsignedArrayHeader = 0x80 + 5
 	signedArrayHeader   = 0x80 + 6
+	scopedArrayHeader   = 0x80 + 7
 	signedFormat        = 2
 	extentFormat        = 3
 )
+
+// scopeHeader starts a byte string of the size of a Scope.
+const scopeHeader = "\x58\x20"
 
 type descriptorFields struct {
 	_              struct{} `cbor:",toarray"`
@@ -34,11 +38,22 @@ func (d Descriptor) MarshalCBOR() ([]byte, error) {
 		encoded[0] = signedArrayHeader
 		encoded = append(encoded, signedFormat)
 	}
+	if d.HasScope() {
+		encoded[0] = scopedArrayHeader
+		encoded = append(append(encoded, scopeHeader...), d.Scope[:]...)
+	}
 	return encoded, nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
+	var scope Scope
+	if start := len(encoded) - len(scopeHeader) - len(scope); start > 1 && encoded[0] == scopedArrayHeader {
+		if scope = Scope(encoded[start+len(scopeHeader):]); scope == (Scope{}) || string(encoded[start:][:len(scopeHeader)]) != scopeHeader {
+			return errcode.New(errcode.Invalid, "the descriptor's scope is not %d bytes, or is zero", len(scope))
+		}
+		encoded = append([]byte{signedArrayHeader}, encoded[1:start]...)
+	}
 	isSigned := len(encoded) > 1 && encoded[0] == signedArrayHeader
 	isExtent := isSigned && encoded[len(encoded)-1] == extentFormat
 	if isSigned {
@@ -51,6 +66,6 @@ func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
 	if err := codec.Unmarshal(encoded, &fields); err != nil {
 		return err
 	}
-	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned, isExtent}
+	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned, isExtent, scope}
 	return nil
 }

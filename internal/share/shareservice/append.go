@@ -18,7 +18,7 @@ func (s *Service) handleAppend(ctx context.Context, request *transport.Request) 
 	if err != nil {
 		return transport.Response{}, err
 	}
-	if err := s.authorizeRange(request.Peer, &added.Descriptor, added.Token); err != nil {
+	if err := s.authorizeRange(ctx, request.Peer, &added.Descriptor, added.Token, true); err != nil {
 		return transport.Response{}, err
 	}
 	if added.Mode > shareapi.AppendAndClose || added.Offset > shareapi.MaxExtentShareLength-int64(len(request.Body)) {

@@ -82,7 +82,7 @@ func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, 
 	if err := s.waitUntilReady(ctx); err != nil {
 		return nil, err
 	}
-	info, err := s.authorizeShare(peer, request.Segment)
+	info, err := s.authorizeShare(ctx, peer, request.Segment, true)
 	if err != nil {
 		return nil, err
 	}

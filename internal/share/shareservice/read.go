@@ -60,7 +60,7 @@ func (s *Service) readRanges(ctx context.Context, request *transport.Request, is
 	if isCachedOnly && !s.options.Store.IsCached(read.Segment) {
 		return transport.Response{}, transport.ErrWouldBlock
 	}
-	info, err := s.authorizeShare(request.Peer, read.Segment)
+	info, err := s.authorizeShare(ctx, request.Peer, read.Segment, !isCachedOnly)
 	if err != nil {
 		return transport.Response{}, err
 	}

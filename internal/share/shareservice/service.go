@@ -43,8 +43,16 @@ type Options struct {
 	ObserveProbe         func([]segment.ID) (isHidden map[segment.ID]bool)
 	CheckPurge           func(ctx context.Context, id [32]byte, bucket string) (requestedAt time.Time, err error)
 	ListProtectedBuckets func(id [32]byte) ([]string, error)
+	// Grants, if set, admits the accesses that prefix grants allow.
+	Grants GrantGate
 	// ObserveRequest is called for each read and write.
 	ObserveRequest func()
+}
+
+// GrantGate is implemented by enforcer.Gate.
+type GrantGate interface {
+	AuthorizeRead(ctx context.Context, peer *identity.Peer, id segment.ID, descriptor segment.Descriptor, mayBlock bool) error
+	AuthorizeWrite(ctx context.Context, peer *identity.Peer, descriptor segment.Descriptor, mayBlock bool) error
 }
 
 // Counters describe the reads or the writes that the service has answered.
@@ -131,8 +139,9 @@ func (s *Service) waitUntilReady(ctx context.Context) error {
 	return errcode.New(errcode.Unavailable, "server %s has not reached the catalog since it started", s.options.Credentials.GetSelf().Name)
 }
 
-// authorizeShare returns an error unless the share is stored and the peer may read its bucket. A server has no grants.
-func (s *Service) authorizeShare(peer *identity.Peer, id segment.ID) (store.Info, error) {
+// authorizeShare returns an error unless the share is stored and the peer may read it. A server has no grants.
+// Unless mayBlock, it returns transport.ErrWouldBlock in place of a wait for the catalog.
+func (s *Service) authorizeShare(ctx context.Context, peer *identity.Peer, id segment.ID, mayBlock bool) (store.Info, error) {
 	if peer.IsServer() {
 		return store.Info{}, errcode.New(errcode.Permission, "server %s may not read shares", peer.Name)
 	}
@@ -140,8 +149,10 @@ func (s *Service) authorizeShare(peer *identity.Peer, id segment.ID) (store.Info
 	if !found {
 		return info, errcode.New(errcode.NotFound, "no share of segment %s", id)
 	}
-	if !peer.CanRead(info.Descriptor.Bucket) {
+	if peer.CanRead(info.Descriptor.Bucket) {
+		return info, nil
+	} else if s.options.Grants == nil {
 		return info, errcode.New(errcode.Permission, "client %s has no read grant for the bucket of segment %s", peer.Name, id)
 	}
-	return info, nil
+	return info, s.options.Grants.AuthorizeRead(ctx, peer, id, info.Descriptor, mayBlock)
 }

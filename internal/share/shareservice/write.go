@@ -24,21 +24,21 @@ var incompleteHeader = codec.Marshal(shareapi.WriteResponse{})
 
 // newWriteHandlers returns the transport's three entry points. They differ only in how long serveWrites may block.
 func (s *Service) newWriteHandlers() transport.Handlers {
-	serveWrite := func(request *transport.Request, mode store.WaitMode) (transport.Response, error) {
+	serveWrite := func(ctx context.Context, request *transport.Request, mode store.WaitMode) (transport.Response, error) {
 		var results [1]transport.Result
-		s.serveWrites([]*transport.Request{request}, results[:], mode)
+		s.serveWrites(ctx, []*transport.Request{request}, results[:], mode)
 		return results[0].Response, results[0].Err
 	}
 	return transport.Handlers{
-		Inline: func(_ context.Context, request *transport.Request) (transport.Response, error) {
+		Inline: func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 			// Only the ranges of a long share can stay in memory.
 			if request.Priority != transport.Bulk {
 				return transport.Response{}, transport.ErrWouldBlock
 			}
-			return serveWrite(request, store.WaitNever)
+			return serveWrite(ctx, request, store.WaitNever)
 		},
 		Batch: func(requests []*transport.Request, results []transport.Result) {
-			s.serveWrites(requests, results, store.WaitForOneCommit)
+			s.serveWrites(context.Background(), requests, results, store.WaitForOneCommit)
 		},
 		Blocking: func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 			if err := s.waitUntilReady(ctx); err != nil {
@@ -47,14 +47,14 @@ func (s *Service) newWriteHandlers() transport.Handlers {
 			if err := s.options.WaitForDiskRegistration(ctx); err != nil {
 				return transport.Response{}, err
 			}
-			return serveWrite(request, store.WaitAsNeeded)
+			return serveWrite(ctx, request, store.WaitAsNeeded)
 		},
 	}
 }
 
 // serveWrites is the only path from a client's Write to the store. A request that mode cannot serve gets
 // transport.ErrWouldBlock. So does a refusal, which may have to remove a file, unless mode is store.WaitAsNeeded.
-func (s *Service) serveWrites(requests []*transport.Request, results []transport.Result, mode store.WaitMode) {
+func (s *Service) serveWrites(ctx context.Context, requests []*transport.Request, results []transport.Result, mode store.WaitMode) {
 	start := time.Now()
 	writes, positions := make([]store.RangeWrite, 0, len(requests)), make([]int, 0, len(requests))
 	for position, request := range requests {
@@ -62,7 +62,7 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 		if mode != store.WaitAsNeeded && (!s.isReady() || !s.options.IsDiskRegistered()) {
 			continue
 		}
-		if write, err := s.admitWrite(request, mode); err == nil {
+		if write, err := s.admitWrite(ctx, request, mode); err == nil {
 			writes, positions = append(writes, write), append(positions, position)
 		} else if mode == store.WaitAsNeeded {
 			results[position].Err = err
@@ -84,12 +84,12 @@ func (s *Service) serveWrites(requests []*transport.Request, results []transport
 }
 
 // admitWrite decodes and authorizes request.
-func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (store.RangeWrite, error) {
+func (s *Service) admitWrite(ctx context.Context, request *transport.Request, mode store.WaitMode) (store.RangeWrite, error) {
 	write, err := shareapi.Write.DecodeRequest(request.Header)
 	if err != nil {
 		return store.RangeWrite{}, err
 	}
-	if err := s.authorizeRange(request.Peer, &write.Descriptor, write.Token); err != nil {
+	if err := s.authorizeRange(ctx, request.Peer, &write.Descriptor, write.Token, mode == store.WaitAsNeeded); err != nil {
 		return store.RangeWrite{}, err
 	}
 	if write.Descriptor.IsExtent {
@@ -108,21 +108,26 @@ func (s *Service) admitWrite(request *transport.Request, mode store.WaitMode) (s
 
 // authorizeRange also checks the token, which is what keeps a holder of the writer's certificate from adding a share to an existing
 // segment. Repair would then use that as a helper.
-func (s *Service) authorizeRange(peer *identity.Peer, descriptor *segment.Descriptor, token []byte) error {
+func (s *Service) authorizeRange(ctx context.Context, peer *identity.Peer, descriptor *segment.Descriptor, token []byte, mayBlock bool) error {
 	if err := authorizeWriter(peer, descriptor); err != nil {
 		return err
 	}
 	credentials := s.options.Credentials
-	return segment.VerifyWriteToken(credentials.GetConfig(), *descriptor, credentials.GetSelf().Server, token)
+	if err := segment.VerifyWriteToken(credentials.GetConfig(), *descriptor, credentials.GetSelf().Server, token); err != nil || !descriptor.HasScope() {
+		return err
+	} else if s.options.Grants == nil {
+		return errcode.New(errcode.Permission, "server %s accepts no write under a prefix grant", credentials.GetSelf().Name)
+	}
+	return s.options.Grants.AuthorizeWrite(ctx, peer, *descriptor, mayBlock)
 }
 
 // authorizeWriter checks the descriptor from which the server derives the segment ID, so that no client can store a
-// share under the ID of another writer or bucket.
+// share under the ID of another writer or bucket. It does not check the grant of a scope.
 func authorizeWriter(peer *identity.Peer, descriptor *segment.Descriptor) error {
 	if err := catalog.ValidateBucketName(descriptor.Bucket); err != nil {
 		return err
 	}
-	if descriptor.Writer != peer.Name || !peer.CanWrite(descriptor.Bucket) {
+	if descriptor.Writer != peer.Name || !peer.CanWrite(descriptor.Bucket) && (!descriptor.HasScope() || peer.Kind != identity.Client) {
 		return errcode.New(errcode.Permission, "%s may not write to bucket %s as %.80q", peer.GetSubject(), descriptor.Bucket, descriptor.Writer)
 	}
 	return nil

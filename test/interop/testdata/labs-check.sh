@@ -4,6 +4,10 @@ test "$(coset ls runs/run-0412/patient-17 | awk '{ print $3 }' | xargs)" = \
 test "$(coset ls results | wc -l)" = 9
 test "$(grep -c '^erasure: confirmed by all 75 servers' withdrawal-17.txt)" = 2
 
+diff -r cohort shared-cohort
+cmp cohort/calls.vcf.gz calls.vcf.gz
+expect_failure 'no read grant' coset get --config neurology/client.toml cohorts/2027/calls.vcf.gz -
+
 # A complete review of the same candidates leaves only the other patients.
 sed -i -E 's,^# (.*/[Pp]atient-17[._/].*),\1,' withdrawal-17.keys
 coset rm --purge --keys-from withdrawal-17.keys >> withdrawal-17.txt

@@ -17,3 +17,10 @@ coset bucket create archive
 coset bucket versioning archive on
 echo ACGT | coset put - archive/patient-17.vcf
 coset rm archive/patient-17.vcf
+coset cluster enrol --dir "$CLUSTER" neurology --grants neurology:admin
+ln -s "$CLUSTER/clients/neurology" neurology
+start_provider issuer
+sign_in "$(cat issuer)" coset alice >token.jwt
+printf '%s\n' '[[role]]' 'name = "oncology"' "issuer = \"$(cat issuer)\"" 'audience = "coset"' 'claims = {}' 'buckets = ["cohorts"]' 'actions = ["read"]' >roles.toml
+start_gateway gateway-url --keys roles.toml
+GATEWAY_URL=$(cat gateway-url)

@@ -11,3 +11,4 @@ bcftools view -Ob -o cohort.bcf cohort.vcf.gz
 bcftools index cohort.bcf
 openssl req -x509 -newkey rsa:2048 -nodes -days 1 -subj /CN=127.0.0.1 -addext subjectAltName=IP:127.0.0.1 -keyout tls.key -out tls.crt
 run_aws s3 cp --quiet --recursive --exclude '*' --include 'sample.bam*' --include 'sample.cram*' --include 'cohort.*' . s3://genomes/
+coset cluster enrol --dir "$CLUSTER" visitor --grants visitor:admin

@@ -15,7 +15,8 @@ func (t *Rules) PublishCertificates(certificates []catalog.PublishedCertificate)
 	count := 0
 	for _, certificate := range certificates {
 		if previous := t.GetCertificate(certificate.Subject); certificate.Serial > previous.Serial {
-			t.auditGrantChange(parseClaims(previous.PEM), parseClaims(certificate.PEM))
+			t.auditGrantChange(t.parseClaims(previous.PEM), t.parseClaims(certificate.PEM))
+			t.renewSigner(certificate.PEM)
 			certificate.IsInstalled = false
 			t.StoreRecord(schema.MakeNameKey(schema.TableCertificate, certificate.Subject), &certificate)
 			count++
@@ -28,12 +29,15 @@ func (t *Rules) PublishCertificates(certificates []catalog.PublishedCertificate)
 }
 
 // parseClaims returns nil unless certificatePEM starts with a certificate of a server or a client.
-func parseClaims(certificatePEM []byte) *identity.Peer {
+func (t *Rules) parseClaims(certificatePEM []byte) *identity.Peer {
 	chain, err := identity.ParseCertificates(certificatePEM)
 	if err != nil {
 		return nil
 	}
-	peer, _ := identity.ParseClaims(chain[0])
+	peer, err := identity.ParseClaims(chain[0])
+	if err != nil || peer.HasNarrowPermission() && !t.HasFormat5() {
+		return nil
+	}
 	return peer
 }
 

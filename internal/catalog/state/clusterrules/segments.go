@@ -44,6 +44,8 @@ func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength
 	t.insertSegment(id, registered, t.Config.CountShares()-holders.Count())
 	if shorter != nil {
 		t.moveExposure(placement.ID, shorter.Sequence, registered, nil)
+	} else {
+		t.storeWrittenName(id, written)
 	}
 	if written.HasResentShares {
 		holders = mrlrc.ShareSet{}
@@ -145,7 +147,9 @@ func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, fro
 }
 
 func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, isPurged bool) {
-	t.DeleteRecord(schema.MakeSegmentKey(id))
+	if t.DeleteRecord(schema.MakeSegmentKey(id)); t.HasFormat5() {
+		t.DeleteRecord(schema.MakeSegmentNameKey(id))
+	}
 	t.removeIndexEntry(record)
 	// A move that a restore has lost may have left shares in any group.
 	if isPurged || record.Record.Descriptor.UploadEpoch < t.Cluster.Map.RestoreEpoch {

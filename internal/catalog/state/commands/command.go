@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -36,6 +37,8 @@ type Command struct {
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
 	// InitializeFormat5 replaces it afterwards. A voter of that release stops at this unknown operation.
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
+	// MergeRevocations needs format 5.
+	MergeRevocations *RevocationSurvey `cbor:"90,keyasint,omitempty"`
 	// ChangeArbiters needs format 5.
 	ChangeArbiters *ArbiterChange `cbor:"13,keyasint,omitempty"`
 	// ChangeHolder needs format 5.
@@ -174,5 +177,13 @@ type LostCommitSurvey struct {
 	RestoreEpoch uint64
 	Buckets      []string
 	// IsComplete unblocks the buckets that no survey has named.
+	IsComplete bool
+}
+
+// RevocationSurvey holds revocations of grants that servers have stored and a restored catalog lacks.
+type RevocationSurvey struct {
+	RestoreEpoch uint64
+	Revocations  []grant.Revocation
+	// IsComplete makes the other grants valid again.
 	IsComplete bool
 }

@@ -59,6 +59,7 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
 	t.DeleteRecord(schema.MakeNameKey(schema.TableBucket, name))
 	t.DeleteRecord(schema.MakeNameKey(schema.TableCORS, name))
+	t.RevokeBucketGrants(name)
 	t.Counters.Totals.BucketCount--
 	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")
 	return nil

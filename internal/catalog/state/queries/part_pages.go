@@ -22,8 +22,8 @@ func (v *View) selectVersionParts(version *catalog.Version, object *schema.Objec
 }
 
 // GetPartPages returns the requested pages. It returns none if the head is dead, or if isVisible rejects its bucket.
-func (v *View) GetPartPages(request *catalog.PartPagesRequest, isVisible func(bucket string) bool) []catalog.PartPage {
-	if head := v.FindSegment(request.Head); head == nil || !isVisible(head.Record.Descriptor.Bucket) {
+func (v *View) GetPartPages(request *catalog.PartPagesRequest, isVisible func(id segment.ID, bucket string) bool) []catalog.PartPage {
+	if head := v.FindSegment(request.Head); head == nil || !isVisible(request.Head, head.Record.Descriptor.Bucket) {
 		return []catalog.PartPage{}
 	}
 	return v.ListPages(request.Head, max(0, request.Range.Offset), request.Range.Length)

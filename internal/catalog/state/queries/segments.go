@@ -8,11 +8,11 @@ import (
 )
 
 // GetSegmentPlacements returns the placement of each segment. It is 0 for a segment that is not
-// registered, or whose bucket isVisible does not accept.
-func (v *View) GetSegmentPlacements(ids []segment.ID, isVisible func(bucket string) bool) []topology.PlacementID {
+// registered, or that isVisible does not accept.
+func (v *View) GetSegmentPlacements(ids []segment.ID, isVisible func(id segment.ID, bucket string) bool) []topology.PlacementID {
 	placements := make([]topology.PlacementID, len(ids))
 	for index, id := range ids {
-		if found := v.FindSegment(id); found != nil && isVisible(found.Record.Descriptor.Bucket) {
+		if found := v.FindSegment(id); found != nil && isVisible(id, found.Record.Descriptor.Bucket) {
 			placements[index] = found.Record.Placement
 		}
 	}
@@ -20,10 +20,10 @@ func (v *View) GetSegmentPlacements(ids []segment.ID, isVisible func(bucket stri
 }
 
 // GetSources returns the record of each segment. It is zero for one that is not registered, or whose bucket isVisible does not accept.
-func (v *View) GetSources(ids []segment.ID, isVisible func(bucket string) bool) []catalog.SegmentRecord {
+func (v *View) GetSources(ids []segment.ID, isVisible func(id segment.ID, bucket string) bool) []catalog.SegmentRecord {
 	records := make([]catalog.SegmentRecord, len(ids))
 	for index, id := range ids {
-		if found := v.FindSegment(id); found != nil && isVisible(found.Record.Descriptor.Bucket) {
+		if found := v.FindSegment(id); found != nil && isVisible(id, found.Record.Descriptor.Bucket) {
 			records[index] = found.Record
 		}
 	}

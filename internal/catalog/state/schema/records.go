@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -142,6 +143,8 @@ type Task struct {
 	Bucket string      `cbor:"5,keyasint,omitempty"`
 	Key    string      `cbor:"6,keyasint,omitempty"`
 	Expiry *ExpiryTask `cbor:"7,keyasint,omitempty"`
+	// Grant is the grant to forget.
+	Grant *grant.Revocation `cbor:"90,keyasint,omitempty"`
 }
 
 type ExpiryTask struct {

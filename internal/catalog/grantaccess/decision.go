@@ -1,0 +1,211 @@
+// Package grantaccess decides on a voter what prefix grants allow. It verifies no signature: the leader has done so, and a leader that
+// lies can disclose the catalog anyway. Share servers verify them.
+package grantaccess
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/objectpath"
+)
+
+// errNoGrant means that the lab has no grant that bears on the request. The caller then refuses it as for any other lab.
+var errNoGrant = errcode.New(errcode.Permission, "the lab has no grant for this access; ask the bucket's administrator for one")
+
+var errNoSegmentGrant = errcode.New(errcode.Permission, "no grant covers the segment; if release 0.4.0 has written the file, "+
+	"ask the bucket's administrator to repeat coset grant create")
+
+func isNoGrant(err error) bool {
+	return err == errNoGrant //nolint:errorlint // errors.Is compares only the codes.
+}
+
+// Decision reads the grants of one state.
+type Decision struct {
+	*queries.View
+	Verifier *grant.Verifier
+	// Retention is that of the signed configuration.
+	Retention time.Duration
+}
+
+// findGrant returns the first of recipient's grants in bucket with one of scopes that is in force, has one of actions and passes
+// isCovering. scopes and isCovering may be nil.
+func (d *Decision) findGrant(recipient, bucket string, actions grant.Actions, scopes iter.Seq[segment.Scope], isCovering func(prefix string) bool) (*grant.Evidence, error) {
+	refusal := errNoGrant
+	for id, signed := range d.ScanRecipientGrants(recipient, bucket, scopes) {
+		candidate := &signed.Grant
+		if candidate.Actions&actions == 0 {
+			refusal = errcode.New(errcode.Permission, "grant %s allows only %s", id, candidate.Actions)
+			continue
+		}
+		if isCovering != nil && !isCovering(candidate.Prefix) {
+			refusal = errcode.New(errcode.Permission, "grant %s does not cover every key that starts with %q; add a slash", id, candidate.Prefix)
+			continue
+		}
+		certificates := d.GetSigner(candidate.SignerKey).Certificates
+		if refusal = d.Verifier.CheckInForce(candidate, id, certificates); refusal != nil {
+			continue
+		}
+		if d.NeedsRevocationSurvey() {
+			return nil, errcode.New(errcode.Unavailable, "since its restore, the catalog has not collected the revocations of grants from enough servers")
+		}
+		return &grant.Evidence{Signed: *signed, SignerCertificates: certificates}, nil
+	}
+	return nil, refusal
+}
+
+func listCoveringScopes(name string) iter.Seq[segment.Scope] {
+	return func(yield func(segment.Scope) bool) {
+		objectpath.ListCoveringPrefixes(name)(func(prefix string) bool { return yield(segment.ComputeScope(prefix)) })
+	}
+}
+
+func (d *Decision) findKeyGrant(recipient, bucket, key string, actions grant.Actions) (*grant.Evidence, error) {
+	return d.findGrant(recipient, bucket, actions, listCoveringScopes(key), nil)
+}
+
+func (d *Decision) checkKey(recipient, bucket, key string, actions grant.Actions) error {
+	_, err := d.findKeyGrant(recipient, bucket, key, actions)
+	return err
+}
+
+func (d *Decision) checkListing(recipient string, request *catalog.ListRequest, actions grant.Actions) error {
+	_, err := d.findGrant(recipient, request.Bucket, actions, listCoveringScopes(request.Prefix),
+		func(prefix string) bool { return objectpath.CoversListing(prefix, request.Prefix) })
+	return err
+}
+
+func (d *Decision) checkBucket(recipient, bucket string, actions grant.Actions) error {
+	_, err := d.findGrant(recipient, bucket, actions, nil, nil)
+	return err
+}
+
+// findName returns the statement of a segment in bucket, and its signer's certificates. It returns nil if none is in force.
+func (d *Decision) findName(name *grant.Name, bucket string) (_ *grant.Name, certificates [][]byte) {
+	if name != nil && name.SignerKey != nil {
+		certificates = d.GetSigner(*name.SignerKey).Certificates
+	}
+	if name == nil || !d.Verifier.IsNameInForce(name, bucket, certificates) {
+		return nil, nil
+	}
+	return name, certificates
+}
+
+// IsNamed reports whether name, which may be nil, is in force for a segment in bucket.
+func (d *Decision) IsNamed(name *grant.Name, bucket string) bool {
+	name, _ = d.findName(name, bucket)
+	return name != nil
+}
+
+// findSegmentGrant gives one refusal for all segments outside recipient's grants, so that it learns nothing of them.
+func (d *Decision) findSegmentGrant(recipient, bucket string, id segment.ID) (*grant.Evidence, error) {
+	record := d.FindSegment(id)
+	name, certificates := d.findName(d.FindName(id), bucket)
+	if record == nil || name == nil || record.Record.Descriptor.Bucket != bucket {
+		return nil, errNoSegmentGrant
+	}
+	evidence, err := d.findKeyGrant(recipient, bucket, name.Key, grant.Read)
+	if isNoGrant(err) {
+		return nil, errNoSegmentGrant
+	} else if err != nil {
+		return nil, err
+	}
+	if !d.IsInUse(id, &record.Record, name.Key, d.Retention) {
+		return nil, errcode.New(errcode.Permission, "a grant covers only current versions")
+	}
+	evidence.Name, evidence.NameCertificates = name, certificates
+	return evidence, nil
+}
+
+// FindEvidence answers catalog.EvidenceEndpoint.
+func (d *Decision) FindEvidence(request *catalog.EvidenceRequest) (*grant.Evidence, error) {
+	switch {
+	case request.Segment != segment.ID{}:
+		return d.findSegmentGrant(request.Recipient, request.Bucket, request.Segment)
+	case request.Scope != segment.Scope{}:
+		return d.findGrant(request.Recipient, request.Bucket, grant.Write, slices.Values([]segment.Scope{request.Scope}), nil)
+	default:
+		return d.findKeyGrant(request.Recipient, request.Bucket, request.Key, grant.Write)
+	}
+}
+
+func (d *Decision) hasGrants(peer *identity.Peer) bool {
+	return peer.Kind == identity.Client && d.HasKeyWithPrefix(schema.MakeBucketPrefix(schema.TableRecipientGrant, peer.Name))
+}
+
+// NewBucketFilter returns a function that reports whether peer has any grant in force in a bucket.
+func (d *Decision) NewBucketFilter(peer *identity.Peer) func(bucket string) bool {
+	hasGrants := d.hasGrants(peer)
+	return func(bucket string) bool {
+		return hasGrants && d.checkBucket(peer.Name, bucket, grant.AllActions) == nil
+	}
+}
+
+// NewSegmentFilter returns a function that reports whether isVisible accepts a segment's bucket, or a grant lets peer read it.
+func (d *Decision) NewSegmentFilter(peer *identity.Peer, isVisible func(bucket string) bool) func(id segment.ID, bucket string) bool {
+	return func(id segment.ID, bucket string) bool {
+		if isVisible(bucket) {
+			return true
+		}
+		_, err := d.findSegmentGrant(peer.Name, bucket, id)
+		return peer.Kind == identity.Client && err == nil
+	}
+}
+
+// ListGrants answers catalog.GrantsEndpoint.
+func (d *Decision) ListGrants(peer *identity.Peer, request *catalog.ListGrantsRequest) (*catalog.Page[catalog.GrantRecord], error) {
+	after, err := hex.DecodeString(request.StartAfter)
+	if err != nil {
+		return nil, errcode.New(errcode.Invalid, "StartAfter is not a grant's ID")
+	}
+	if err := catalog.ValidateBucketName(request.Bucket); err != nil {
+		return nil, err
+	}
+	records := d.ScanGrants(request.Bucket, after)
+	if peer.CanAdminister(request.Bucket) {
+		if _, err := d.GetBucketRecord(request.Bucket); err != nil {
+			return nil, err
+		}
+	} else if records = d.scanOwnGrants(peer.Name, request.Bucket, after); records == nil {
+		return nil, peer.RequireGrant(false, "admin", request.Bucket)
+	}
+	page := new(catalog.Page[catalog.GrantRecord])
+	for _, record := range records {
+		if page.IsTruncated = len(page.Items) == catalog.MaxListLimit; page.IsTruncated {
+			break
+		}
+		listed := &record.Signed.Grant
+		id := listed.ComputeID()
+		record.IsInForce = record.RevocationSequence == 0 && d.Verifier.CheckInForce(listed, id, d.GetSigner(listed.SignerKey).Certificates) == nil
+		page.Items, page.NextStartAfter = append(page.Items, *record), id.String()
+	}
+	return page, nil
+}
+
+// scanOwnGrants is ScanGrants for the unrevoked grants of recipient. It returns nil if there is none in bucket.
+func (d *Decision) scanOwnGrants(recipient, bucket string, after []byte) iter.Seq2[[]byte, *catalog.GrantRecord] {
+	var ids [][]byte
+	for id := range d.ScanRecipientGrants(recipient, bucket, nil) {
+		ids = append(ids, id[:])
+	}
+	if slices.SortFunc(ids, bytes.Compare); ids == nil {
+		return nil
+	}
+	return func(yield func([]byte, *catalog.GrantRecord) bool) {
+		for _, id := range ids {
+			if bytes.Compare(id, after) > 0 && !yield(id, cmp.Or(d.FindGrant(bucket, grant.ID(id)), new(catalog.GrantRecord))) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package clusterrules
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// CreateGrant trusts the leader's check of the signature. Share servers repeat that.
+func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
+	created, now := &request.Signed.Grant, t.Counters.Time.ToTime()
+	if _, err := t.GetBucketRecord(created.Bucket); err != nil {
+		return err
+	}
+	id, lifetime, bucketCount, recipientCount := created.ComputeID(), created.GetExpiry().Sub(now), 0, 0
+	t.LoadRecord(schema.MakeGrantCountKey(created.Bucket), &bucketCount)
+	for _, other := range t.ScanRecipientGrants(created.Recipient, created.Bucket, nil) {
+		if other.Grant.GetExpiry().After(now) {
+			recipientCount++
+		}
+	}
+	switch {
+	case t.FindGrant(created.Bucket, id) != nil:
+		return errcode.New(errcode.Exists, "grant %s already exists", id)
+	case lifetime <= 0 || lifetime > grant.MaxLifetime:
+		return errcode.New(errcode.Invalid, "the grant expires at %s; expected a time within 10 years after the catalog's clock, %s",
+			created.GetExpiry().Format(time.RFC3339), now.Format(time.RFC3339))
+	case bucketCount >= grant.MaxBucketGrantCount:
+		return errcode.New(errcode.Quota, "bucket %q has reached its limit of %d unexpired grants, revoked ones included", created.Bucket, grant.MaxBucketGrantCount)
+	case recipientCount >= grant.MaxRecipientGrantCount:
+		return errcode.New(errcode.Quota, "%s has reached its limit of %d grants in bucket %q; revoke some, and grant a shorter prefix",
+			created.Recipient, grant.MaxRecipientGrantCount, created.Bucket)
+	}
+	t.storeSigner(request.Certificates)
+	t.StoreRecord(schema.MakeGrantCountKey(created.Bucket), bucketCount+1)
+	t.StoreRecord(schema.MakeGrantKey(created.Bucket, id), &catalog.GrantRecord{Signed: request.Signed, Creator: t.Request.Caller, CreatedAt: t.Counters.Time})
+	t.StoreRecord(schema.MakeRecipientGrantKey(created), &request.Signed)
+	t.ScheduleTask(t.Counters.Clock+lifetime+grant.ExpiryMargin, &schema.Task{Grant: new(created.GetRevocation())})
+	t.AppendAudit(catalog.AuditCreateGrant, created.Bucket, created.Prefix,
+		fmt.Sprintf("id=%s to=%s actions=%s expires_at=%s", id, created.Recipient, created.Actions, created.GetExpiry().Format(time.RFC3339)))
+	return nil
+}
+
+// storeSigner keeps the newest certificate of a key, and returns that key.
+func (t *Rules) storeSigner(certificates [][]byte) identity.PublicKey {
+	signer, key, err := identity.ParseSigner(certificates)
+	if err == nil && signer.Serial > t.GetSigner(key).Serial {
+		t.StoreRecord(schema.MakeSignerKey(key), &schema.SignerRecord{Serial: signer.Serial, Certificates: certificates})
+	}
+	return key
+}
+
+// renewSigner lets the grants and names of a key outlast the certificate under which it signed them.
+func (t *Rules) renewSigner(certificatePEM []byte) {
+	chain, err := identity.ParseCertificates(certificatePEM)
+	if err != nil || t.GetSigner(identity.GetPublicKey(chain[0])).Serial == 0 {
+		return
+	}
+	t.storeSigner(identity.EncodeSignerChain(chain))
+}
+
+func (t *Rules) RevokeGrant(revocation *grant.Revocation) error {
+	record := t.FindGrant(revocation.Bucket, revocation.ID)
+	if record == nil {
+		return catalog.NewUnknownGrantError(revocation.Bucket, revocation.ID)
+	}
+	t.revokeRecord(record)
+	return nil
+}
+
+// RevokeBucketGrants keeps the grants of a deleted bucket from applying to a later one of its name.
+func (t *Rules) RevokeBucketGrants(bucket string) {
+	for _, record := range t.ScanGrants(bucket, nil) {
+		t.revokeRecord(record)
+	}
+}
+
+func (t *Rules) revokeRecord(record *catalog.GrantRecord) {
+	if record.RevocationSequence != 0 {
+		return
+	}
+	revoked := &record.Signed.Grant
+	revocation := revoked.GetRevocation()
+	record.RevocationSequence = t.AllocateSequence()
+	t.StoreRecord(schema.MakeGrantKey(revoked.Bucket, revocation.ID), record)
+	t.StoreRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence), &revocation)
+	t.DeleteRecord(schema.MakeRecipientGrantKey(revoked))
+	t.AppendAudit(catalog.AuditRevokeGrant, revoked.Bucket, revoked.Prefix, fmt.Sprintf("id=%s to=%s", revocation.ID, revoked.Recipient))
+}
+
+// ForgetGrant deletes the records of an expired grant.
+func (t *Rules) ForgetGrant(expired *grant.Revocation) {
+	record, bucketCount := t.FindGrant(expired.Bucket, expired.ID), 0
+	if record == nil {
+		return
+	}
+	t.DeleteRecord(schema.MakeGrantKey(expired.Bucket, expired.ID))
+	if record.RevocationSequence != 0 {
+		t.DeleteRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence))
+	} else {
+		t.DeleteRecord(schema.MakeRecipientGrantKey(&record.Signed.Grant))
+	}
+	if t.LoadRecord(schema.MakeGrantCountKey(expired.Bucket), &bucketCount); bucketCount > 1 {
+		t.StoreRecord(schema.MakeGrantCountKey(expired.Bucket), bucketCount-1)
+	} else {
+		t.DeleteRecord(schema.MakeGrantCountKey(expired.Bucket))
+	}
+}
+
+// SuspendGrants makes voters refuse every grant of a restored state until MergeRevocations is complete.
+func (t *Rules) SuspendGrants() {
+	if t.HasKeyWithPrefix(schema.MakeKey(schema.TableRecipientGrant)) {
+		t.StoreRecord(schema.RevocationSurveyKey, true)
+	}
+}
+
+func (t *Rules) MergeRevocations(survey *commands.RevocationSurvey) {
+	for _, revocation := range survey.Revocations {
+		if record := t.FindGrant(revocation.Bucket, revocation.ID); record != nil {
+			t.revokeRecord(record)
+		}
+	}
+	if survey.IsComplete && survey.RestoreEpoch == t.Cluster.Map.RestoreEpoch {
+		t.DeleteRecord(schema.RevocationSurveyKey)
+	}
+}
+
+// AddNames never replaces the statement of a segment's writer, which needs no certificate.
+func (t *Rules) AddNames(request *catalog.AddNamesRequest) {
+	signerKey := t.storeSigner(request.Certificates)
+	for _, name := range request.Names {
+		record, previous := t.FindSegment(name.ID), t.FindName(name.ID)
+		if record != nil && record.Record.Descriptor.Bucket == request.Bucket && (previous == nil || previous.SignerKey != nil) {
+			t.StoreRecord(schema.MakeSegmentNameKey(name.ID), &grant.Name{Key: name.Key, Proof: name.Signature, SignerKey: &signerKey})
+		}
+	}
+}
+
+// storeWrittenName stores the statement with which the request's writer has named the new segment id.
+func (t *Rules) storeWrittenName(id segment.ID, written *catalog.WrittenSegment) {
+	if len(written.NameProof) > 0 && t.HasFormat5() {
+		t.StoreRecord(schema.MakeSegmentNameKey(id), &grant.Name{Key: t.Request.Mutation.DescribeAccess().Key, Proof: written.NameProof})
+	}
+}

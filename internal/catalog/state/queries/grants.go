@@ -1,0 +1,132 @@
+package queries
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// ScanRecipientGrants yields recipient's unrevoked grants in bucket, expired ones included. Unless scopes is nil, it yields only
+// those with one of them, by one seek each.
+func (v *View) ScanRecipientGrants(recipient, bucket string, scopes iter.Seq[segment.Scope]) iter.Seq2[grant.ID, *grant.Signed] {
+	prefix := schema.MakeRecipientPrefix(recipient, bucket)
+	return func(yield func(grant.ID, *grant.Signed) bool) {
+		v.useIterator(prefix, schema.MakePrefixEnd(prefix), func(iterator *pebble.Iterator) {
+			scanPrefix := func(start []byte) bool {
+				for isValid := iterator.SeekGE(start); isValid && bytes.HasPrefix(iterator.Key(), start); isValid = iterator.Next() {
+					key, signed := iterator.Key(), new(grant.Signed)
+					if !v.RecordError(key, codec.Unmarshal(iterator.Value(), signed)) || !yield(grant.ID(key[len(key)-len(grant.ID{}):]), signed) {
+						return false
+					}
+				}
+				return true
+			}
+			if scopes == nil {
+				scanPrefix(prefix)
+			} else if iterator.First() {
+				scopes(func(scope segment.Scope) bool { return scanPrefix(slices.Concat(prefix, scope[:])) })
+			}
+		})
+	}
+}
+
+// HasKeyWithPrefix reports whether any record's key starts with prefix.
+func (v *View) HasKeyWithPrefix(prefix []byte) (exists bool) {
+	v.useIterator(prefix, schema.MakePrefixEnd(prefix), func(iterator *pebble.Iterator) { exists = iterator.First() })
+	return exists
+}
+
+// GetSigner returns the zero value for an unknown key.
+func (v *View) GetSigner(key identity.PublicKey) (signer schema.SignerRecord) {
+	v.LoadRecord(schema.MakeSignerKey(key), &signer)
+	return signer
+}
+
+// FindGrant returns nil for an unknown grant.
+func (v *View) FindGrant(bucket string, id grant.ID) *catalog.GrantRecord {
+	if record := new(catalog.GrantRecord); v.LoadRecord(schema.MakeGrantKey(bucket, id), record) {
+		return record
+	}
+	return nil
+}
+
+// ScanGrants yields the grants of bucket with an ID above after, or all if that is empty.
+func (v *View) ScanGrants(bucket string, after []byte) iter.Seq2[[]byte, *catalog.GrantRecord] {
+	prefix := schema.MakeBucketPrefix(schema.TableGrant, bucket)
+	return ScanRecords[catalog.GrantRecord](v, schema.MakeNextKey(slices.Concat(prefix, after)), schema.MakePrefixEnd(prefix))
+}
+
+// ListRevocations returns up to catalog.MaxListLimit revocations after sequence.
+func (v *View) ListRevocations(sequence uint64) *catalog.RevocationPage {
+	page := &catalog.RevocationPage{LastSequence: sequence}
+	for key, revocation := range ScanRecords[grant.Revocation](v, schema.MakeNextKey(schema.MakeKey(schema.TableRevocation, sequence)), schema.MakeKey(schema.TableRevocation+1)) {
+		if page.Revocations, page.LastSequence = append(page.Revocations, *revocation), schema.GetLastNumber(key); len(page.Revocations) == catalog.MaxListLimit {
+			break
+		}
+	}
+	return page
+}
+
+// NeedsRevocationSurvey reports whether a restore may have lost revocations that the leader has yet to collect.
+func (v *View) NeedsRevocationSurvey() bool {
+	return v.LoadRecord(schema.RevocationSurveyKey, new(bool))
+}
+
+// FindName returns nil for a segment without a name statement.
+func (v *View) FindName(id segment.ID) *grant.Name {
+	if name := new(grant.Name); v.LoadRecord(schema.MakeSegmentNameKey(id), name) {
+		return name
+	}
+	return nil
+}
+
+// IsInUse reports whether the segment id, which was written for key, belongs to its current version, or may belong to one that a
+// read in progress has opened. Kept versions and unfinished uploads do not count otherwise.
+func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration) bool {
+	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
+	if object := v.FindObject(reference.Bucket, key); object != nil &&
+		(object.Head == id || record.Upload != catalog.UploadID{} && v.RequireSegment(object.Head).Record.Upload == record.Upload) {
+		return true
+	}
+	return v.HasRetiredVersion(reference) || v.hasRecentlyUsedKeptVersion(reference, retention)
+}
+
+// ListUnnamedSegments returns the segments of whole current versions for which isNamed is false. name is nil without a statement.
+func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func(name *grant.Name) bool) *catalog.UnnamedPage {
+	page, scannedCount, size := new(catalog.UnnamedPage), 0, 0
+	prefix := schema.MakeObjectKey(request.Bucket, request.Prefix)
+	start := max(string(prefix), string(schema.MakeNextKey(schema.MakeObjectKey(request.Bucket, request.StartAfter))))
+	for recordKey, object := range ScanRecords[schema.ObjectRecord](v, []byte(start), schema.MakePrefixEnd(prefix)) {
+		if page.IsTruncated = scannedCount >= catalog.MaxSegmentBatchSize || size >= maxUnnamedPageSize; page.IsTruncated {
+			break
+		}
+		version, ids := catalog.UnnamedVersion{Key: schema.GetObjectName(request.Bucket, recordKey)}, []segment.ID{object.Head}
+		if object.PartList != 0 {
+			for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, object.PartList, 0) {
+				ids = append(ids, part.ID)
+			}
+		}
+		for _, id := range ids {
+			if !isNamed(v.FindName(id)) {
+				version.Segments = append(version.Segments, v.RequireSegment(id).Record)
+			}
+		}
+		if page.NextStartAfter, scannedCount = version.Key, scannedCount+len(ids); len(version.Segments) > 0 {
+			page.Versions, size = append(page.Versions, version), size+len(codec.Marshal(&version))
+		}
+	}
+	return page
+}
+
+// maxUnnamedPageSize leaves room in a reply for one version with catalog.MaxPartCount parts.
+const maxUnnamedPageSize = 512 << 10

@@ -1,0 +1,46 @@
+package schema
+
+import (
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/identity"
+)
+
+// The tables of prefix grants. They are empty before format 5.
+const (
+	TableName           = 'n' // segment ID -> grant.Name
+	TableGrant          = 'V' // bucket, 0, grant ID -> catalog.GrantRecord; bucket, 1 -> their count
+	TableRecipientGrant = 'A' // recipient, 0, bucket, 0, scope, grant ID -> grant.Signed, until its revocation
+	TableRevocation     = 'W' // sequence -> grant.Revocation
+	TableSigner         = 'S' // public key -> SignerRecord
+)
+
+// RevocationSurveyKey exists from a restore until the leader has collected the revocations that the backup lacks.
+var RevocationSurveyKey = []byte{'U'}
+
+// SignerRecord is the newest known certificate of a key that has signed a grant or a name.
+type SignerRecord struct {
+	_            struct{} `cbor:",toarray"`
+	Serial       uint64
+	Certificates [][]byte
+}
+
+func MakeSegmentNameKey(id segment.ID) []byte { return append(MakeKey(TableName), id[:]...) }
+
+func MakeSignerKey(key identity.PublicKey) []byte { return append(MakeKey(TableSigner), key[:]...) }
+
+func MakeGrantKey(bucket string, id grant.ID) []byte {
+	return append(MakeBucketPrefix(TableGrant, bucket), id[:]...)
+}
+
+func MakeGrantCountKey(bucket string) []byte { return append(MakeNameKey(TableGrant, bucket), 1) }
+
+// MakeRecipientPrefix returns the start of the keys of recipient's grants in bucket.
+func MakeRecipientPrefix(recipient, bucket string) []byte {
+	return append(append(MakeBucketPrefix(TableRecipientGrant, recipient), bucket...), 0)
+}
+
+func MakeRecipientGrantKey(stored *grant.Grant) []byte {
+	scope, id := segment.ComputeScope(stored.Prefix), stored.ComputeID()
+	return append(append(MakeRecipientPrefix(stored.Recipient, stored.Bucket), scope[:]...), id[:]...)
+}

@@ -1,0 +1,57 @@
+package grants
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/cli/clitest"
+)
+
+func TestListAndAuditGrantsReadNoFile(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "put - genomes/x")
+		lister, auditor := f.addLab("lister", "genomes:list"), f.addLab("auditor", "audit")
+		require.Contains(f, lister.runCommand(0, "ls genomes"), "x")
+		require.Contains(f, lister.runCommand(0, "ls --versions genomes"), "x")
+		require.Contains(f, auditor.runCommand(0, "admin audit-log"), "owner write")
+		lister.runCommand(5, "admin audit-log genomes")
+		auditor.runCommand(5, "ls genomes")
+		for _, narrow := range []*lab{lister, auditor} {
+			for _, command := range []string{"get genomes/x -", "stat genomes/x", "put - genomes/y", "rm genomes/x", "admin quota owner 1GB"} {
+				narrow.runCommand(5, command)
+			}
+			require.Zero(f, narrow.countServedShares(f.GetConfig().ListServers(), f.listSegments("x")[0]))
+		}
+	})
+}
+
+func TestSyncWithoutTheReadGrant(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.createGrant("runs", "write", "1h")
+		for _, writer := range []*lab{f.visitor, f.addLab("sequencer", "genomes:write")} {
+			directory, prefix := f.TempDir(), "genomes/runs/"+writer.Lab.Name
+			command := "sync --journal " + f.TempDir() + " " + directory + " " + prefix
+			for _, name := range []string{"a", "b"} {
+				clitest.WriteFile(f.T, filepath.Join(directory, name), "ACGT", time.Now().Add(-time.Hour))
+			}
+			require.Contains(f, writer.runCommand(0, command), "2 copied, 0 unchanged")
+			require.Contains(f, writer.runCommand(0, command), "0 copied, 2 unchanged")
+			clitest.WriteFile(f.T, filepath.Join(directory, "a"), "TTTT", time.Now().Add(-time.Hour))
+			require.Contains(f, writer.runCommand(0, command+" --checksum"), "1 copied, 1 unchanged")
+			require.Equal(f, "TTTT", f.owner.runCommand(0, "get "+prefix+"/a -"))
+
+			// The journal does not hide what has happened to a key since.
+			writer.runCommand(0, "put - "+prefix+"/a")
+			f.owner.runCommand(0, "rm "+prefix+"/b")
+			require.Contains(f, writer.runCommand(0, command), "2 copied, 0 unchanged")
+			f.owner.runCommand(0, "put - "+prefix+"/a")
+			require.Contains(f, writer.runCommand(5, command), "own uploads")
+			f.owner.runCommand(0, "rm --purge "+prefix+"/a")
+			require.Contains(f, writer.runCommand(1, command), "was purged")
+			writer.runCommand(5, "get "+prefix+"/b -")
+		}
+	})
+}
