@@ -23,7 +23,7 @@ const (
 
 // RoleOptions describes the servers among which AssignRoles chooses. The zero value allows all of them.
 type RoleOptions struct {
-	// IsUp, if set, excludes the servers for which it is false.
+	// IsUp, if set, excludes the servers other than members for which it is false.
 	IsUp func(topology.ServerID) bool
 	// Suspects get a role only if there is no plan without them.
 	Suspects []topology.ServerID
@@ -66,7 +66,11 @@ type roleAssigner struct {
 
 // AssignRoles sets the dealers, processing nodes, collectors and relays of a plan that NewJob has returned.
 func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
-	isUp := func(server topology.ServerID) bool { return options.IsUp == nil || options.IsUp(server) }
+	// A member has answered a probe, which is newer than the map.
+	members := p.ListMembers()
+	isUp := func(server topology.ServerID) bool {
+		return options.IsUp == nil || options.IsUp(server) || slices.Contains(members, server)
+	}
 	isTrusted := func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(options.Suspects, server) }
 	p.Dealers, p.Processors, p.Collectors, p.Relays = nil, nil, nil, nil
 	if !options.OmitsRelays && options.MismatchCount == 0 {
@@ -80,10 +84,7 @@ func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
 	if p.IsLocal() {
 		assign = r.assignLocalRoles
 	}
-	// A member has answered a probe, and the job needs it anyway.
-	members := p.ListMembers()
-	isReachable := func(server topology.ServerID) bool { return isUp(server) || slices.Contains(members, server) }
-	for _, r.isAllowed = range []func(topology.ServerID) bool{isTrusted, isReachable} {
+	for _, r.isAllowed = range []func(topology.ServerID) bool{isTrusted, isUp} {
 		if assign() {
 			return nil
 		}
@@ -131,21 +132,20 @@ func sortLast[T any](values []T, isLast func(T) bool) {
 	slices.SortStableFunc(values, func(a, b T) int { return cmp.Compare(ranks[isLast(a)], ranks[isLast(b)]) })
 }
 
-// assignLocalRoles reports whether the group has enough allowed servers. Each dealer in another group frees a member for a lane.
+// assignLocalRoles uses all of the group, also its suspects, because the job needs each of them anyway. Each dealer in another
+// group frees a member for a lane.
 func (r *roleAssigner) assignLocalRoles() bool {
 	plan := r.plan
 	if len(plan.Targets) == 0 {
 		return false
 	}
-	inside, dealerCount := r.listAllowedServers(plan.Targets[0].Group, r.Rotation), r.config.RandomCount
+	inside, dealerCount := rotateOrShuffle(r.config.ListGroupServers(plan.Targets[0].Group), r.Rotation, r.random), r.config.RandomCount
 	if plan.DataBytes == 0 {
 		dealerCount = 0
 	}
 	laneCount, outside := r.getMaxLaneCount(), r.listOutsideDealers()
 	outside = outside[:min(len(outside), dealerCount, max(0, laneCount+dealerCount-len(inside)))]
-	if laneCount = min(laneCount, len(inside)+len(outside)-dealerCount); laneCount < 1 {
-		return false
-	}
+	laneCount = min(laneCount, len(inside)+len(outside)-dealerCount)
 	plan.Processors, plan.Dealers = inside[:laneCount:laneCount], slices.Concat(outside, inside[laneCount:])[:dealerCount]
 	return true
 }

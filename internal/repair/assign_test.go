@@ -127,12 +127,11 @@ func TestRandomOptionsGiveValidRolesThatFitInMemory(t *testing.T) {
 
 func TestSuspectCostsOneLane(t *testing.T) {
 	config := identitytest.NewConfig(40)
-	for expectedLaneCount, plan := range map[int]repair.Plan{9: newLocalPlan(config), 14: newCheckedPlan(config)} {
-		suspect := plan.Processors[3]
-		assigned := requireRoles(t, config, plan, fullJobBytes, repair.RoleOptions{Suspects: []topology.ServerID{suspect}, FailureCount: 1})
-		require.NotContains(t, listRoles(assigned), suspect)
-		require.Len(t, slices.DeleteFunc(assigned.Processors, func(server topology.ServerID) bool { return server.Group != suspect.Group }), expectedLaneCount)
-	}
+	plan := newCheckedPlan(config)
+	suspects := plan.Processors[3:4]
+	assigned := requireRoles(t, config, plan, fullJobBytes, repair.RoleOptions{Suspects: suspects, FailureCount: 1})
+	require.NotContains(t, listRoles(assigned), suspects[0])
+	require.Len(t, assigned.Collectors, 14)
 }
 
 // With all lanes a liar is a processing node in every plan.
@@ -160,6 +159,7 @@ func TestLocalJobDoesWithoutOtherGroups(t *testing.T) {
 		outsideCount int
 	}{
 		"all groups answer":          {repair.RoleOptions{}, 7},
+		"a member has failed":        {repair.RoleOptions{Suspects: []topology.ServerID{getServer(0, 0)}, FailureCount: 1}, 7},
 		"one dealer has failed":      {repair.RoleOptions{Suspects: []topology.ServerID{getServer(5, 0)}, FailureCount: 1}, 6},
 		"two groups have failed":     {repair.RoleOptions{Suspects: []topology.ServerID{getServer(5, 0), getServer(10, 0)}}, 0},
 		"two attempts failed":        {repair.RoleOptions{FailureCount: 2}, 0},
