@@ -15,9 +15,9 @@ const (
 	windowFraction = 0.75
 	// maxRunningJobCount is the number of jobs that fit in a window.
 	maxRunningJobCount = 64
-	// globalWeightDivisor lets a group run the global jobs of several placements at once, because these share only their
-	// targets, which hold a quarter of what the busiest participant does. Fewer jobs would leave links idle.
-	globalWeightDivisor = 4
+	// The global jobs of a group's placements share only their targets. These hold targetMemoryPerByte times a job's bytes, or with
+	// few lanes what the busiest participant does over globalWeightDivisor.
+	targetMemoryPerByte, globalWeightDivisor = 3, 4
 	// Under the operator's limit a job has the bytes of one second, and at least minLimitedJobBytes per share index.
 	minLimitedJobBytes = 96 << 10
 )
@@ -74,7 +74,7 @@ func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64
 	if err != nil || run.Kind != planner.Rebuild {
 		return releaseStream, err
 	}
-	releaseGroup, err := s.window.acquireBytes(ctx, memoryBytes/globalWeightDivisor)
+	releaseGroup, err := s.window.acquireBytes(ctx, max(memoryBytes/globalWeightDivisor, targetMemoryPerByte*byteCount))
 	if err != nil {
 		releaseStream()
 		return nil, err

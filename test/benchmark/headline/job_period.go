@@ -31,7 +31,7 @@ func (t *trial) sampleTargets(ctx context.Context) [][]diskSample {
 	if t.losesGroup {
 		targets = nil
 		for _, group := range t.config.ListZoneGroups(t.config.FindGroup(t.group).Zone) {
-			targets = append(targets, topology.ServerID{Group: group, Slot: uint8(t.config.Shape.GroupSize - 1)})
+			targets = append(targets, topology.ServerID{Group: group, Slot: uint8(t.config.Shape.GroupSize / 2)})
 		}
 	}
 	series := make([][]diskSample, len(targets))
