@@ -75,7 +75,7 @@ type Service struct {
 func New(options Options) *Service {
 	s := &Service{options: options, storedHeader: codec.Marshal(shareapi.WriteResponse{Disk: options.Store.GetDiskID()})}
 	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
-	options.Server.Handle(shareapi.Append.Method, s.wrapTransfer(&s.Writes, s.handleAppend))
+	options.Server.Register(shareapi.Append.Method, transport.Handlers{Inline: s.handleInlineAppend, Blocking: s.wrapTransfer(&s.Writes, s.handleAppend)})
 	handleRead := s.wrapTransfer(&s.Reads, s.handleRead)
 	options.Server.Register(shareapi.Read.Method, transport.Handlers{Inline: s.handleCachedRead, Blocking: handleRead})
 	options.Server.Register(shareapi.ReadDigest.Method, transport.Handlers{

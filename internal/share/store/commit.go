@@ -83,10 +83,7 @@ func newShareRecord(id segment.ID, descriptor *segment.Descriptor, shareLength i
 // writeToFile writes ranges, which include the deferred ones, to the staging's file. It creates or opens that if necessary.
 func (s *Store) writeToFile(staged *staging.Share, ranges []staging.Range) error {
 	defer staged.ReleaseDeferred()
-	var byteCount int64
-	for _, part := range ranges {
-		byteCount += int64(len(part.Data.Bytes))
-	}
+	byteCount := countBytes(ranges)
 	// A file system may allocate a gap. Only a short one counts, or one far offset would make the disk full.
 	growth := min(staged.GetEnd()-staged.File.Length, byteCount+maxInlineLength)
 	staged.File.Length = staged.GetEnd()
@@ -99,6 +96,13 @@ func (s *Store) writeToFile(staged *staging.Share, ranges []staging.Range) error
 		return err
 	}
 	return writeRanges(staged.File.Handle, staged.File.ShareOffset, ranges)
+}
+
+func countBytes(ranges []staging.Range) (byteCount int64) {
+	for _, part := range ranges {
+		byteCount += int64(len(part.Data.Bytes))
+	}
+	return byteCount
 }
 
 // startWriteback writes the complete prefix of an incomplete share to the disk, once enough of it is new.

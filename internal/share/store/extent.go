@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io"
 	"maps"
 	"math"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/attributes"
@@ -44,6 +44,8 @@ type AppendRequest struct {
 	Data   []byte
 	// NeedsSync makes Append wait until the share is durable up to the end of Data. IsLast, which needs it, then closes the share.
 	NeedsSync, IsLast bool
+	// TakeData is that of RangeWrite. Only TryAppend uses it.
+	TakeData func() *buffer.Buffer
 	// CreationError, if it is set, refuses a share that does not exist yet.
 	CreationError error
 }
@@ -74,13 +76,42 @@ func (s *Store) Append(ctx context.Context, request AppendRequest) (durableLengt
 	if err := s.completeAppend(ctx, staged, &request); err != nil {
 		return s.answerClosedAppend(id, &request, classifyDiskError(err))
 	}
-	if staged.Append.DurableLength > 0 {
-		s.markNew(id)
-	}
-	if request.IsLast {
+	if s.renewExtent(staged); request.IsLast {
 		s.finishStaging(staged)
 	}
 	return staged.Append.DurableLength, nil
+}
+
+// TryAppend is Append for a new range of an open share that needs no sync and can stay in memory. It never waits, and returns false
+// in every other case, errors included.
+func (s *Store) TryAppend(request AppendRequest) (durableLength int64, isExecuted bool) {
+	id, added := request.Descriptor.ComputeID(), byterange.New(request.Offset, request.getEnd())
+	staged := s.stagings.FindShare(makeStagingKey(id, fromAppend))
+	if staged == nil || request.NeedsSync || added.IsEmpty() || s.checkAppend(id, &request) != nil || !staged.TryLock() {
+		return 0, false
+	}
+	defer staged.Unlock()
+	if staged.IsFinished() || staged.GetDescriptor() == nil || getWritableRange(&staged.Append, added) != added || !staged.CanDefer(len(request.Data)) {
+		return 0, false
+	}
+	staged.RecordWrite()
+	staged.DeferRange(staging.Range{Offset: request.Offset, Data: request.TakeData()})
+	staged.Append.AddRange(added)
+	s.renewExtent(staged)
+	return staged.Append.DurableLength, true
+}
+
+// getWritableRange returns the first part of requested that the share lacks, and that is near enough to its durable length.
+func getWritableRange(state *staging.AppendState, requested byterange.Range) byterange.Range {
+	missing := byterange.FindFirstGap(state.Received, requested)
+	return byterange.New(missing.Start, min(missing.End, alignToRow(state.DurableLength+maxUnsyncedLength)))
+}
+
+// renewExtent keeps the collector from abandoning a stored share whose extent is not registered yet.
+func (s *Store) renewExtent(staged *staging.Share) {
+	if staged.Append.DurableLength > 0 {
+		s.markNew(staged.Key.ID)
+	}
 }
 
 // CloseExtent ends the appends to a share. It keeps its durable length, or is discarded if it has none.
@@ -128,17 +159,16 @@ func (s *Store) answerClosedAppend(id segment.ID, request *AppendRequest, cause 
 // completeAppend writes and syncs until request is satisfied. The caller holds the staging's lock, which is released during waits.
 func (s *Store) completeAppend(ctx context.Context, staged *staging.Share, request *AppendRequest) error {
 	state, end := &staged.Append, request.getEnd()
-	for {
+	for requested := byterange.New(request.Offset, end); ; {
 		var err error
-		missing := byterange.FindFirstGap(state.Received, byterange.New(request.Offset, end))
-		writable := byterange.New(missing.Start, min(missing.End, alignToRow(state.DurableLength+maxUnsyncedLength)))
+		missing, writable := byterange.FindFirstGap(state.Received, requested), getWritableRange(state, requested)
 		switch receivedLength := state.GetReceivedLength(); {
 		case staged.IsFinished():
 			return newClosedShareError(staged.Key.ID)
 		case state.DurableLength >= end, !request.NeedsSync && missing.IsEmpty():
 			return nil
 		case !writable.IsEmpty():
-			err = s.writeRows(staged, writable.Start, request.Data[writable.Start-request.Offset:writable.End-request.Offset])
+			err = s.addRows(staged, writable.Start, request.Data[writable.Start-request.Offset:writable.End-request.Offset], !request.NeedsSync)
 		case !state.IsSyncing && receivedLength > state.DurableLength && (receivedLength >= end || !missing.IsEmpty()):
 			err = s.syncRows(staged)
 		default:
@@ -177,9 +207,25 @@ func (s *Store) waitForChange(ctx context.Context, staged *staging.Share) error 
 	return nil
 }
 
-// writeRows does not wait for earlier ranges, because waiting requests could take the memory that those need.
-func (s *Store) writeRows(staged *staging.Share, offset int64, data []byte) error {
-	reservation, err := s.monitor.Reserve(disk.ForShares, int64(len(data)))
+// addRows does not wait for earlier ranges, because waiting requests could take the memory that those need.
+func (s *Store) addRows(staged *staging.Share, offset int64, data []byte, mayDefer bool) error {
+	staged.Append.AddRange(byterange.New(offset, offset+int64(len(data))))
+	if mayDefer && staged.CanDefer(len(data)) {
+		staged.DeferRange(new(RangeWrite{Offset: offset, Data: data}).takeRange())
+		return nil
+	}
+	return s.writeRows(staged, staging.Range{Offset: offset, Data: buffer.Wrap(data)})
+}
+
+// writeRows writes the deferred ranges and added to the file.
+func (s *Store) writeRows(staged *staging.Share, added ...staging.Range) error {
+	ranges := slices.Concat(staged.ListDeferred(), added)
+	if len(ranges) == 0 {
+		return nil
+	}
+	defer staged.ReleaseDeferred()
+	slices.SortFunc(ranges, func(a, b staging.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	reservation, err := s.monitor.Reserve(disk.ForShares, countBytes(ranges))
 	if err != nil {
 		return err
 	}
@@ -187,12 +233,7 @@ func (s *Store) writeRows(staged *staging.Share, offset int64, data []byte) erro
 	if err := s.openExtentFile(staged); err != nil {
 		return err
 	}
-	if _, err := staged.File.Handle.WriteAt(data, getFileShareOffset(true)+offset); err != nil {
-		return err
-	}
-	staged.Append.Received = byterange.Add(staged.Append.Received, byterange.New(offset, offset+int64(len(data))))
-	staged.Append.NotifyChange()
-	return nil
+	return writeRanges(staged.File.Handle, getFileShareOffset(true), ranges)
 }
 
 // openExtentFile creates the file under its final name, because a rename would cost a commit of the file system's journal.
@@ -220,26 +261,31 @@ func (s *Store) openExtentFile(staged *staging.Share) (err error) {
 
 // syncRows makes the received rows durable, and then visible. It releases the staging's lock meanwhile, so that further rows arrive.
 func (s *Store) syncRows(staged *staging.Share) error {
-	state, id, file := &staged.Append, staged.Key.ID, staged.File
-	length, isFirst := state.GetReceivedLength(), state.DurableLength == 0
+	state, id := &staged.Append, staged.Key.ID
 	state.IsSyncing = true
 	staged.Unlock()
 	// Other appends may wait for this sync, so it does not end with its caller.
 	release, err := s.queue.Admit(context.Background(), staged.GetDescriptor().Writer, diskqueue.Sync)
+	staged.Lock()
+	length, isFirst := state.GetReceivedLength(), state.DurableLength == 0
 	if err == nil {
-		// The sync also covers the rows that have arrived during the wait.
-		staged.Lock()
-		length = state.GetReceivedLength()
-		staged.Unlock()
-		err = s.syncExtentFile(file.Handle, file.Number, length, isFirst)
+		if err = s.writeRows(staged); err == nil && !staged.IsFinished() {
+			file := staged.File
+			staged.Unlock()
+			err = s.syncExtentFile(file.Handle, file.Number, length, isFirst)
+			staged.Lock()
+		}
 		release()
 	}
-	staged.Lock()
 	state.IsSyncing = false
 	state.NotifyChange()
+	file := staged.File
 	switch {
 	case staged.IsFinished():
-		return errors.Join(newClosedShareError(id), file.Handle.Close())
+		if file.Handle != nil {
+			_ = file.Handle.Close() // finishStaging has left that to this sync.
+		}
+		return newClosedShareError(id)
 	case err != nil:
 		return err
 	case isFirst:
@@ -281,7 +327,7 @@ func (s *Store) expireOpenExtent(staged *staging.Share, timeouts StagingTimeouts
 	}
 	switch {
 	case staged.IsFinished() || state.IsSyncing:
-	case time.Since(staged.GetRenewalTime()) >= timeout:
+	case time.Since(staged.GetRenewalTime()) >= timeout || s.writeRows(staged) != nil:
 		s.finishStaging(staged)
 	case staged.File.Handle != nil && len(state.Received) == 1 && state.Received[0].End == state.DurableLength:
 		// With unsynced rows the descriptor stays, because a later one might not learn of a failed writeback.

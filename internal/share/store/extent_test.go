@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/attributes"
@@ -129,6 +130,28 @@ func TestAppendNeverChangesARow(t *testing.T) {
 	offset, rows := share.getRows(13, 16)
 	copy(other.data[offset:], rows)
 	other.requireReadable(t, store)
+}
+
+func TestTryAppendTakesOnlyNewRangesThatStayInMemory(t *testing.T) {
+	store, share := openStore(t, vfs.NewMem()), newExtentShare(1, 3000)
+	tryAppend := func(first, end int64) bool {
+		offset, data := share.getRows(first, end)
+		_, isExecuted := store.TryAppend(AppendRequest{
+			Descriptor: &share.descriptor, Offset: offset, Data: data, TakeData: func() *buffer.Buffer { return buffer.Wrap(data) },
+		})
+		return isExecuted
+	}
+	require.False(t, tryAppend(0, 10), "the share may be closed or in the index on disk")
+	share.requireAppended(t, store, 0, 10)
+	require.True(t, tryAppend(20, 30))
+	require.False(t, tryAppend(10, 21))
+	require.True(t, tryAppend(10, 20))
+	require.False(t, tryAppend(30, 3000))
+	store.ExpireIncomplete(StagingTimeouts{OpenExtent: time.Hour})
+	require.Zero(t, store.stagings.GetMemory())
+	require.True(t, tryAppend(30, 40))
+	share.requireAppended(t, store, 40, 40)
+	share.getPrefix(40).requireReadable(t, store)
 }
 
 func TestAppendRefusesBadRequests(t *testing.T) {

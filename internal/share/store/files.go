@@ -9,7 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/fdlimit"
-	"github.com/tinmoor/coset/internal/share/store/readahead"
 )
 
 // maxOpenFileCount bounds the descriptors that are kept for reading.
@@ -50,8 +49,7 @@ type openFile struct {
 	// referenceCount includes the cache's own reference.
 	referenceCount int
 	isIdle         bool
-	// tracker replaces the kernel's readahead for an extent.
-	tracker          readahead.Tracker
+	// disableReadahead leaves the readahead of an extent to the store.
 	disableReadahead sync.Once
 }
 

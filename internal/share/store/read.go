@@ -152,22 +152,21 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 	if ranges = s.takeCachedKeyBlock(entry, ranges); len(ranges) == 0 {
 		return nil
 	}
+	// The first reads of a transfer arrive together, and all count by the time that the file is open.
+	rows, tracker := getLongestRange(ranges), s.trackers.GetTracker(entry.fileNumber)
+	tracker.RecordRead(rows)
 	file, err := s.acquireFile(entry.getFileKey())
 	if err != nil {
 		return err
 	}
 	defer s.files.releaseFile(file)
 	file.disableReadahead.Do(func() { disk.DisableReadahead(file.Fd()) })
-	rows := getLongestRange(ranges)
-	window := file.tracker.PlanWindow(rows, entry.shareLength)
-	file.tracker.RecordRead(rows, window)
-	if !window.IsEmpty() {
-		if window.Start < maxReadGap {
-			window.Start = 0 // The key block then needs no seek.
-		}
-		prefetchRange(file, byterange.New(entry.getShareOffset()+window.Start, entry.getShareOffset()+window.End))
+	shareOffset := entry.getShareOffset()
+	isCached := func() bool { return disk.ReadCached(file.Fd(), make([]byte, 1), shareOffset+rows.Start) }
+	window := tracker.Prefetch(rows, entry.shareLength, isCached, func(window byterange.Range) {
 		s.recentRanges.MarkRecent(id, window)
-	}
+		prefetchRange(file, byterange.New(shareOffset+window.Start, shareOffset+window.End))
+	})
 	if err := s.readEntryRanges(id, entry, ranges); err != nil {
 		return err
 	}
@@ -284,8 +283,11 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 		return false
 	}
 	defer s.files.releaseFile(file)
-	if entry.isExtent() && !file.tracker.PlanWindow(rows, entry.shareLength).IsEmpty() {
-		return false
+	if entry.isExtent() {
+		tracker := s.trackers.GetTracker(entry.fileNumber)
+		if tracker.RecordRead(rows); tracker.IsWindowDue(rows, entry.shareLength) {
+			return false
+		}
 	}
 	for _, part := range ranges {
 		if len(part.Destination) == 0 || checkRange(part.Offset, int64(len(part.Destination)), entry.shareLength) != nil ||
@@ -297,9 +299,7 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 			return false
 		}
 	}
-	if s.recentRanges.MarkRecent(id, rows); entry.isExtent() {
-		file.tracker.RecordRead(rows, byterange.Range{})
-	}
+	s.recentRanges.MarkRecent(id, rows)
 	// A deletion may have erased the bytes during the read.
 	current, _ := s.findCachedEntry(id)
 	return current == entry

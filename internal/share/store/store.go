@@ -30,6 +30,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/index"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/readahead"
 	"github.com/tinmoor/coset/internal/share/store/readcache"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 	"github.com/tinmoor/coset/internal/share/store/statefile"
@@ -148,6 +149,7 @@ type Store struct {
 	stagings      *staging.Table
 	repairCommits repairCommits
 	recentRanges  readcache.RecentRanges
+	trackers      readahead.Table
 	keyBlocks     readcache.KeyBlocks
 	commitLocks
 }

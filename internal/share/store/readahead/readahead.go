@@ -1,94 +1,177 @@
-// Package readahead recognizes the long transfers among the reads of one file, also those that arrive as parallel ranges in no
-// exact order, which the kernel takes for random reads. It does no I/O.
+// Package readahead recognizes the long transfers among the reads of a file, also those that arrive as parallel ranges in no
+// exact order, which the kernel takes for random reads.
 package readahead
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/share/store/byterange"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // The sizes are those of a share, which has about a fortieth of a file's bytes.
 const (
-	// A read below minReadLength may be a region query, and is no evidence of a transfer.
-	minReadLength = 32 << 10
-	// A stream gets readahead from minStreamBytes on: windowFactor times what it has read, within the limits of a window.
+	// A read below minReadLength may be a region query, and is no evidence of a transfer unless it continues a recent read.
+	minReadLength   = 32 << 10
+	recentReadCount = 16
+	// A stream gets readahead from minStreamBytes on: windowFactor times what it has read, up to maxWindow. Each eviction of
+	// an unread window halves that limit, down to minWindow.
 	minStreamBytes       = 96 << 10
 	windowFactor         = 16
-	minWindow, maxWindow = 1 << 20, 4 << 20
-	// margin is the distance from the end of the window at which a read starts the next one.
-	margin = 256 << 10
+	minWindow, maxWindow = 128 << 10, 4 << 20
 	// reach is the distance from a stream within which a read belongs to it. It covers 10 parallel ranges of 8 MiB.
-	reach          = 2 << 20
+	reach = 2 << 20
+	// maxGap is read along, because a hard disk passes over it in half a seek.
+	maxGap         = 512 << 10
 	maxStreamCount = 4
+	// A stream ends after streamTimeout without a read. The disk has finished a window after windowDuration.
+	streamTimeout  = 5 * time.Second
+	windowDuration = 250 * time.Millisecond
+	// trackerCount is far above the number of transfers that one disk can serve.
+	trackerCount = 1024
 )
 
 type stream struct {
-	// span covers the recent reads and windows. prefetched is empty, or its part that the last two windows cover.
-	span, prefetched byterange.Range
-	byteCount        int64
+	// span covers the recent reads. prefetched is empty, or covers the last windows.
+	span, prefetched       byterange.Range
+	byteCount, windowLimit int64
+	readAt, prefetchedAt   time.Time
 }
 
-// Tracker is safe for concurrent use. The zero value has seen no read.
+// Tracker follows the reads of one file. It is safe for concurrent use, and only Prefetch blocks.
 type Tracker struct {
+	fileNumber uint64
+	// prefetchMutex keeps other reads from cutting a window that is being submitted.
+	prefetchMutex wait.Mutex
+
 	mutex sync.Mutex
-	// streams has the most recent first.
-	streams [maxStreamCount]stream
+	// streams and recentReads have the most recent first.
+	streams     [maxStreamCount]stream
+	recentReads [recentReadCount]byterange.Range
 }
 
-// findStream returns the position of the stream of read, or of the one to replace, and the stream with read added.
-func (t *Tracker) findStream(read byterange.Range) (int, stream) {
-	for position, found := range t.streams {
-		if found.byteCount > 0 && read.End >= found.span.Start-reach && read.Start <= found.span.End+reach {
-			found.span = byterange.New(min(found.span.Start, read.Start), max(found.span.End, read.End))
-			found.byteCount += read.End - read.Start
-			return position, found
-		}
+// Table holds the trackers of the files that were read last. It is safe for concurrent use, and the zero value is empty.
+type Table struct {
+	mutex    sync.Mutex
+	trackers [trackerCount]*Tracker
+}
+
+// GetTracker returns the tracker of a file, whose number is random.
+func (t *Table) GetTracker(fileNumber uint64) *Tracker {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	slot := &t.trackers[fileNumber%trackerCount]
+	if *slot == nil || (*slot).fileNumber != fileNumber {
+		*slot = &Tracker{fileNumber: fileNumber}
 	}
-	return maxStreamCount - 1, stream{span: read, byteCount: read.End - read.Start}
+	return *slot
 }
 
-// PlanWindow returns the range below limit to prefetch before read, which is empty if none is due.
-func (t *Tracker) PlanWindow(read byterange.Range, limit int64) (window byterange.Range) {
-	if read.End-read.Start < minReadLength {
+// findStream returns the position of the stream that read belongs to, or -1. The caller holds the mutex.
+func (t *Tracker) findStream(read byterange.Range) int {
+	return slices.IndexFunc(t.streams[:], func(found stream) bool {
+		return found.byteCount > 0 && read.End >= found.span.Start-reach && read.Start <= found.span.End+reach && time.Since(found.readAt) < streamTimeout
+	})
+}
+
+// RecordRead adds a read, once however often it is called for it.
+func (t *Tracker) RecordRead(read byterange.Range) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	isTransfer := read.End-read.Start >= minReadLength ||
+		slices.ContainsFunc(t.recentReads[:], func(recent byterange.Range) bool { return !recent.IsEmpty() && recent.End == read.Start })
+	position := t.findStream(read)
+	if slices.Contains(t.recentReads[:], read) && (!isTransfer || position >= 0) {
+		return
+	}
+	copy(t.recentReads[1:], t.recentReads[:])
+	if t.recentReads[0] = read; !isTransfer {
+		return
+	}
+	current := stream{span: read, windowLimit: maxWindow}
+	if position >= 0 {
+		current = t.streams[position]
+	} else {
+		position = maxStreamCount - 1
+	}
+	current.span = byterange.New(max(min(current.span.Start, read.Start), read.Start-reach), max(current.span.End, read.End))
+	current.byteCount, current.readAt = current.byteCount+read.End-read.Start, time.Now()
+	copy(t.streams[1:], t.streams[:position])
+	t.streams[0] = current
+}
+
+// planWindow returns the range below limit to prefetch before read, which is empty if none is due.
+func (s *stream) planWindow(read byterange.Range, limit int64) (window byterange.Range) {
+	size := min(windowFactor*s.byteCount, s.windowLimit)
+	switch {
+	case s.byteCount < minStreamBytes:
+		return window
+	case s.prefetched.IsEmpty():
+		window = byterange.New(min(s.span.Start, read.Start), max(s.span.End, read.End)+size)
+	case read.Start < s.prefetched.Start:
+		window = byterange.New(max(0, min(read.Start, s.prefetched.Start-size/2)), s.prefetched.Start)
+	case min(read.End+size/16, limit) > s.prefetched.End:
+		window = byterange.New(s.prefetched.End, max(read.End, s.prefetched.End)+size)
+	default:
 		return window
 	}
-	t.mutex.Lock()
-	_, current := t.findStream(read)
-	t.mutex.Unlock()
-	size := min(max(windowFactor*current.byteCount, minWindow), maxWindow)
-	switch prefetched := current.prefetched; {
-	case current.byteCount < minStreamBytes:
-	case prefetched.IsEmpty():
-		window = byterange.New(max(current.span.Start, read.Start-reach), read.End+size)
-	case read.Start < prefetched.Start:
-		window = byterange.New(max(0, min(read.Start, prefetched.Start-minWindow)), prefetched.Start)
-	case min(read.End+margin, limit) > prefetched.End:
-		window = byterange.New(prefetched.End, max(read.End, prefetched.End)+size)
+	// A short rest at either end is not worth a seek of its own.
+	if s.prefetched.IsEmpty() && window.Start < min(size, maxGap) {
+		window.Start = 0
 	}
-	// A short rest is not worth a seek of its own.
-	if !window.IsEmpty() && window.End >= read.End && window.End+minWindow > limit {
+	if window.End > read.End && window.End+size/2 > limit {
 		window.End = limit
 	}
 	return window
 }
 
-// RecordRead adds a read, and the result of PlanWindow that was prefetched for it.
-func (t *Tracker) RecordRead(read, window byterange.Range) {
-	if read.End-read.Start < minReadLength {
-		return
-	}
+// IsWindowDue reports whether Prefetch would submit a window for a recorded read, if the last one is still cached.
+func (t *Tracker) IsWindowDue(read byterange.Range, limit int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	position, current := t.findStream(read)
-	if !window.IsEmpty() {
-		if !current.prefetched.IsEmpty() {
-			window = byterange.New(min(window.Start, current.prefetched.Start), max(window.End, current.prefetched.End))
+	position := t.findStream(read)
+	return position >= 0 && !t.streams[position].planWindow(read, limit).IsEmpty()
+}
+
+// Prefetch precedes a read that goes to the disk. If a window below limit is due, it passes that to submit and returns it.
+// isCached reports whether the start of read is in the page cache.
+func (t *Tracker) Prefetch(read byterange.Range, limit int64, isCached func() bool, submit func(byterange.Range)) (window byterange.Range) {
+	t.prefetchMutex.Lock()
+	defer t.prefetchMutex.Unlock()
+	t.mutex.Lock()
+	position := t.findStream(read)
+	mustBeCached := position >= 0 && t.streams[position].mustBeCached(read.Start)
+	t.mutex.Unlock()
+	isEvicted := mustBeCached && !isCached()
+
+	t.mutex.Lock()
+	if position = t.findStream(read); position >= 0 {
+		current := &t.streams[position]
+		if isEvicted {
+			current.span, current.prefetched, current.windowLimit = read, byterange.Range{}, max(current.windowLimit/2, minWindow)
 		}
-		// Older windows may have left the page cache, so a read of them is another stream.
-		current.prefetched = byterange.New(max(window.Start, window.End-2*maxWindow-reach), window.End)
-		current.span = current.prefetched
+		window = current.planWindow(read, limit)
+		current.addWindow(window)
 	}
-	copy(t.streams[1:], t.streams[:position])
-	t.streams[0] = current
+	t.mutex.Unlock()
+	if !window.IsEmpty() {
+		submit(window)
+	}
+	return window
+}
+
+func (s *stream) mustBeCached(offset int64) bool {
+	return offset >= s.prefetched.Start && offset < s.prefetched.End && time.Since(s.prefetchedAt) >= windowDuration
+}
+
+func (s *stream) addWindow(window byterange.Range) {
+	if window.IsEmpty() {
+		return
+	}
+	if !s.prefetched.IsEmpty() {
+		window = byterange.New(min(window.Start, s.prefetched.Start), max(window.End, s.prefetched.End))
+	}
+	s.prefetched, s.prefetchedAt = window, time.Now()
 }

@@ -2,7 +2,10 @@ package readahead
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,8 +20,8 @@ func countDiskReads(reads []byterange.Range) (requestCount int, byteCount int64)
 	var tracker Tracker
 	var cached []byterange.Range
 	for _, read := range reads {
-		window := tracker.PlanWindow(read, shareLength)
-		tracker.RecordRead(read, window)
+		tracker.RecordRead(read)
+		window := tracker.Prefetch(read, shareLength, func() bool { return true }, func(byterange.Range) {})
 		for _, requested := range []byterange.Range{window, read} {
 			isCached := byterange.ContainsOffset(cached, requested.Start) && byterange.ContainsOffset(cached, requested.End-1)
 			if !requested.IsEmpty() && !isCached {
@@ -49,17 +52,33 @@ func TestTransfersAreReadInLargeWindows(t *testing.T) {
 		twoReaders = append(twoReaders, read, byterange.New(read.Start+shareLength/2, read.End+shareLength/2))
 	}
 	for name, reads := range map[string][]byterange.Range{
-		"sequential": listReads(0, shareLength, partLength/4), "parallel": parallel, "two readers": twoReaders,
+		"small batches": listReads(0, shareLength, 10<<10), "sequential": listReads(0, shareLength, partLength/4), "parallel": parallel, "two readers": twoReaders,
 	} {
 		requestCount, byteCount := countDiskReads(reads)
-		require.LessOrEqual(t, requestCount, 10, name)
+		require.LessOrEqual(t, requestCount, map[bool]int{false: 10, true: 18}[name == "small batches"], name)
 		require.EqualValues(t, shareLength, byteCount, name)
 	}
 }
 
 func TestRegionQueriesGetNoReadahead(t *testing.T) {
 	const length = 25 << 10 // A range of 1 MiB
-	requestCount, byteCount := countDiskReads(listReads(0, 100*length, length))
+	reads := listReads(0, 100*length, length)
+	slices.Reverse(reads)
+	requestCount, byteCount := countDiskReads(reads)
 	require.Equal(t, 100, requestCount)
 	require.EqualValues(t, 100*length, byteCount)
+}
+
+func TestEvictionShrinksTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var tracker Tracker
+		var window byterange.Range
+		for _, read := range listReads(reach, reach+10*minReadLength*3, minReadLength*3) {
+			tracker.RecordRead(read)
+			window = tracker.Prefetch(read, shareLength, func() bool { return false }, func(byterange.Range) {})
+			require.Equal(t, read.Start, window.Start)
+			time.Sleep(windowDuration)
+		}
+		require.EqualValues(t, 3*minReadLength+minWindow, window.End-window.Start)
+	})
 }

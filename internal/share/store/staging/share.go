@@ -61,7 +61,7 @@ type File struct {
 
 // AppendState is the progress of an open extent.
 type AppendState struct {
-	// Received holds the sorted, disjoint ranges that the file has.
+	// Received holds the sorted, disjoint ranges that are deferred or in the file.
 	Received      []byterange.Range
 	DurableLength int64
 	// IsSyncing means that an append uses File.Handle without the share's lock.
@@ -70,8 +70,14 @@ type AppendState struct {
 	changed chan struct{}
 }
 
-// GetReceivedLength returns the length of the prefix that the file has.
+// GetReceivedLength returns the length of the prefix that has arrived.
 func (a *AppendState) GetReceivedLength() int64 { return byterange.GetPrefixLength(a.Received) }
+
+// AddRange records that a range has arrived.
+func (a *AppendState) AddRange(added byterange.Range) {
+	a.Received = byterange.Add(a.Received, added)
+	a.NotifyChange()
+}
 
 // GetChangeChannel returns a channel that the next NotifyChange closes.
 func (a *AppendState) GetChangeChannel() <-chan struct{} {
@@ -106,6 +112,13 @@ func (s *Share) MarkStored() {
 
 // GetDescriptor returns nil before the first range.
 func (s *Share) GetDescriptor() *segment.Descriptor { return s.descriptor.Load() }
+
+// RecordWrite sets the times of the last range and renewal. It needs no lock.
+func (s *Share) RecordWrite() {
+	now := time.Now()
+	s.lastWrite.Store(&now)
+	s.lastRenewal.Store(&now)
+}
 
 // GetWriteTime returns the time of the last range.
 func (s *Share) GetWriteTime() time.Time { return *s.lastWrite.Load() }

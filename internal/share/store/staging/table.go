@@ -42,7 +42,6 @@ func NewTable(checkID func(segment.ID) error) *Table {
 
 // getShare returns the share of key, new or not. It may be finished by the time that it is locked.
 func (t *Table) getShare(key Key) (*Share, error) {
-	now := time.Now()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current := t.shares[key]
@@ -56,8 +55,7 @@ func (t *Table) getShare(key Key) (*Share, error) {
 		current = &Share{Key: key, Length: -1, table: t}
 		t.shares[key] = current
 	}
-	current.lastWrite.Store(&now)
-	current.lastRenewal.Store(&now)
+	current.RecordWrite()
 	return current, nil
 }
 
