@@ -32,12 +32,8 @@ func (t *outageTracker) observeMap(config *topology.Config, clusterMap *topology
 	if !clusterMap.HasFormat5() || clusterMap.FindGroup(id) == nil {
 		return
 	}
-	group, downCount := clusterMap.FindGroup(id), 0
-	for _, server := range group.Servers {
-		if !server.Up {
-			downCount++
-		}
-	}
+	group := clusterMap.FindGroup(id)
+	downCount := len(group.Servers) - group.CountUpServers()
 	if group.State != topology.GroupActive || len(group.Servers)-downCount < config.CountTakeoverSigners() {
 		elapsed = 0
 	}

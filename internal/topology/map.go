@@ -72,6 +72,16 @@ type GroupStatus struct {
 	Spares []SpareStatus `cbor:",omitempty"`
 }
 
+// CountUpServers returns the number of the group's servers that are up.
+func (g *GroupStatus) CountUpServers() (count int) {
+	for _, server := range g.Servers {
+		if server.Up {
+			count++
+		}
+	}
+	return count
+}
+
 // ServerStatus is the liveness and the registered disk of a server.
 type ServerStatus struct {
 	_    struct{} `cbor:",toarray"`

@@ -16,6 +16,15 @@ type Placement struct {
 	Groups []GroupID
 	// Successor, if not zero, is the placement that this one's segments move to. No new segment is written here.
 	Successor PlacementID
+	// Split is nil unless only a part of the segments will change groups.
+	Split *PlacementSplit `cbor:",omitempty"`
+}
+
+// PlacementSplit is the first phase of a partial move. The oldest segments switch to a successor with the same groups, which
+// copies nothing. Once at most ShareBytes are left, a placement of Groups becomes the successor.
+type PlacementSplit struct {
+	Groups     []GroupID
+	ShareBytes int64
 }
 
 // Validate checks that the placement has one group of each zone of config. A placement from the catalog must pass

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/service/moveplan"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
@@ -54,7 +55,7 @@ type controller struct {
 	hasBacklog          bool
 	offeredConfigSerial uint64
 	formatVersion       int
-	health              healthTracker
+	health              *moveplan.Tracker
 	storedTimers        map[topology.GroupID]schema.GroupTimers
 	voters              voterChanger
 }
@@ -133,9 +134,9 @@ func (c *controller) runStep(ctx context.Context) error {
 	if !status.IsLeader || status.Term != c.initial.Term || summary == nil {
 		return errLeadershipLost
 	}
-	c.health.updateGroups(summary, c.now)
+	c.health.UpdateGroups(summary, c.now)
 	c.updateSpace(summary.Map)
-	expectedChanges := predictEvacuations(summary, c.health, c.now)
+	expectedChanges := c.health.PredictEvacuations(summary, c.now)
 	c.mutex.Lock()
 	c.expectedChanges = expectedChanges
 	c.mutex.Unlock()
@@ -166,8 +167,8 @@ func (c *controller) planCommands(summary *state.Summary, status *consensus.Stat
 	if update := c.planServerUpdate(summary.Map, status); update != nil {
 		planned = append(planned, &commands.Command{UpdateServers: update})
 	}
-	if change := planPlacementChange(summary, c.health, c.now); change != nil {
-		c.service.options.Logger.Info("adding a placement", "groups", change.Groups, "replaces", change.Replaces)
+	if change := c.health.PlanChange(summary, c.now); change != nil {
+		c.service.options.Logger.Info("adding a placement", "groups", change.Groups, "replaces", change.Replaces, "moved_permille", change.MovedPermille)
 		planned = append(planned, &commands.Command{ChangePlacement: change})
 	}
 	if command := c.planConfigUpdate(summary); command != nil {

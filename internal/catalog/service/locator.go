@@ -50,7 +50,7 @@ func (s *Service) runLocator(ctx context.Context) {
 func canReachRank(summary *state.Summary) bool {
 	upCount := 0
 	for _, group := range summary.Map.Groups {
-		upCount += countUpServers(&group)
+		upCount += group.CountUpServers()
 	}
 	return upCount >= slices.Min(summary.Config.ListDimensions())
 }

@@ -165,7 +165,7 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 		} else if c.isUnreachable(group.ID) {
 			lastContact = -catalog.GroupReportInterval // Its silence began before the election.
 		}
-		if c.now-lastContact > catalog.GroupReportTimeout && countUpServers(&group) > 0 {
+		if c.now-lastContact > catalog.GroupReportTimeout && group.CountUpServers() > 0 {
 			silent[group.ID] = make([]topology.ServerStatus, len(group.Servers))
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog/service/moveplan"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -25,7 +26,7 @@ const (
 type voterPlanner struct {
 	summary *state.Summary
 	status  *consensus.Status
-	health  healthTracker
+	health  *moveplan.Tracker
 	now     time.Duration
 	// isReporting tells whether a group's report is recent. The map has a lost group up for some seconds more.
 	isReporting func(topology.GroupID) bool
@@ -57,7 +58,7 @@ func (p *voterPlanner) getUnresponsiveDuration(voter topology.ServerID) time.Dur
 // isLive also holds for a voter that has never started, so that the first start of a cluster keeps its initial voters.
 func (p *voterPlanner) isLive(voter topology.ServerID) bool {
 	duration := p.getUnresponsiveDuration(voter)
-	return duration == 0 || p.summary.Map.GetServer(voter).Disk == 0 && duration <= getSettlingTime(&p.summary.Config.Timing)
+	return duration == 0 || p.summary.Map.GetServer(voter).Disk == 0 && duration <= moveplan.GetSettlingTime(&p.summary.Config.Timing)
 }
 
 // survivesGroupLoss reports whether the catalog would keep its quorum after the loss of any group plus 2 servers.
@@ -85,7 +86,7 @@ func (p *voterPlanner) mustDelayWrites(riskDuration time.Duration) bool {
 func (p *voterPlanner) planChange() *voterChange {
 	timing, voters := &p.summary.Config.Timing, p.listVoters()
 	change := &voterChange{isUrgent: !p.survivesGroupLoss()}
-	delay := getSettlingTime(timing)
+	delay := moveplan.GetSettlingTime(timing)
 	if change.isUrgent {
 		delay = urgentReplacementDelay
 	}
@@ -95,7 +96,7 @@ func (p *voterPlanner) planChange() *voterChange {
 	}
 	needsRepair := change.isUrgent || slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return !isRetained(voter) })
 	acceptsNewVoters := func(group topology.GroupID) bool {
-		return p.isReporting(group) && (needsRepair || p.health.isSettled(group, p.now, timing))
+		return p.isReporting(group) && (needsRepair || p.health.IsSettled(group, p.now, timing))
 	}
 	selected := p.selectVoters(nil, isRetained, acceptsNewVoters)
 	// A quorum stays, so that two of the voters can sign the change after the loss of a group plus 2 servers.

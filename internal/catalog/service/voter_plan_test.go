@@ -8,21 +8,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog/service/moveplan"
+	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // plannedVoters applies the voter planner's changes at once. A voter is unresponsive while the map has it down.
 type plannedVoters struct {
-	*plannedCluster
+	state.Summary
+	health *moveplan.Tracker
+	now    time.Duration
 	voters []topology.ServerID
 	// hasRoom means that the catalog fits on the full servers.
 	hasRoom bool
 }
 
 func newPlannedVoters(groupCount int) *plannedVoters {
-	c := &plannedVoters{plannedCluster: newPlannedCluster(groupCount, groupCount)}
+	c := &plannedVoters{Summary: state.Summary{Config: identitytest.NewConfig(groupCount), Map: new(topology.Map)}, health: moveplan.NewTracker(nil)}
+	for _, group := range c.Config.Groups {
+		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID, Servers: slices.Repeat([]topology.ServerStatus{{Up: true}}, 15)})
+	}
 	c.voters = c.Config.InitialVoters
 	for _, server := range c.Config.ListServers() {
 		c.setUp(true, server)
@@ -34,7 +42,7 @@ func (c *plannedVoters) setUp(isUp bool, servers ...topology.ServerID) {
 	for _, server := range servers {
 		c.Map.FindGroup(server.Group).Servers[server.Slot] = topology.ServerStatus{Up: isUp, Disk: 1}
 	}
-	c.health.updateGroups(&c.Summary, c.now)
+	c.health.UpdateGroups(&c.Summary, c.now)
 }
 
 func (c *plannedVoters) setZoneUp(isUp bool, zone int) {

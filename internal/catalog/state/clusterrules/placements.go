@@ -23,11 +23,25 @@ func (t *Rules) ChangePlacement(change *commands.PlacementChange) error {
 	case change.Replaces != 0 && (replaced == nil || replaced.Successor != 0):
 		return errcode.New(errcode.Stale, "placement %d has already been replaced", change.Replaces)
 	}
-	if added := t.addPlacement(change.Groups); change.Replaces != 0 {
+	if change.MovedPermille != 0 && replaced != nil && t.HasFormat5() {
+		t.setSuccessor(change.Replaces, t.addPlacement(replaced.Groups).ID)
+		t.EditCluster().Map.FindPlacement(change.Replaces).Split = &topology.PlacementSplit{
+			Groups: change.Groups, ShareBytes: t.GetPlacementTotals(change.Replaces).ShareBytes * int64(change.MovedPermille) / 1000,
+		}
+	} else if added := t.addPlacement(change.Groups); change.Replaces != 0 {
 		t.setSuccessor(change.Replaces, added.ID)
 		t.removeIfEmptied(change.Replaces)
 	}
 	return nil
+}
+
+// endSplit starts the move of what is left of from, and reports whether it did. If a group of the target has been removed
+// meanwhile, all segments stay on their groups.
+func (t *Rules) endSplit(from *topology.Placement) bool {
+	if from.Split == nil || t.GetPlacementTotals(from.ID).ShareBytes > from.Split.ShareBytes {
+		return false
+	}
+	return t.ChangePlacement(&commands.PlacementChange{Replaces: from.ID, FormerSuccessor: from.Successor, Groups: from.Split.Groups}) == nil
 }
 
 func (t *Rules) addPlacement(groups []topology.GroupID) *topology.Placement {
@@ -47,7 +61,7 @@ func (t *Rules) setSuccessor(replaced, successor topology.PlacementID) {
 			t.addFormerTargets(placement, t.Cluster.Map.FindPlacement(replaced))
 		}
 		if placement.ID == replaced || placement.Successor == replaced {
-			placement.Successor = successor
+			placement.Successor, placement.Split = successor, nil
 		}
 	}
 }
@@ -73,7 +87,7 @@ func (t *Rules) AdvanceMoves(budget int) int {
 		}
 		if to := t.Cluster.Map.FindPlacement(from.Successor); slices.Equal(from.Groups, to.Groups) {
 			for _, entry := range queries.ScanAfter[schema.IndexRecord](&t.View, schema.TableIndex, uint64(from.ID), 0) {
-				if budget <= 0 {
+				if budget <= 0 || t.endSplit(&from) {
 					break
 				}
 				id := entry.Descriptor.ComputeID()
@@ -85,7 +99,9 @@ func (t *Rules) AdvanceMoves(budget int) int {
 				budget--
 			}
 		}
-		t.removeIfEmptied(from.ID)
+		if current := t.Cluster.Map.FindPlacement(from.ID); current != nil && !t.endSplit(new(*current)) {
+			t.removeIfEmptied(from.ID)
+		}
 	}
 	return budget
 }

@@ -113,6 +113,8 @@ type PlacementChange struct {
 	Groups   []topology.GroupID
 	// FormerSuccessor is the current successor of Replaces, or 0. It keeps the segments that have moved to it.
 	FormerSuccessor topology.PlacementID `cbor:",omitempty"`
+	// MovedPermille, if not 0, moves only that part of the bytes of Replaces. It needs format 5; see topology.PlacementSplit.
+	MovedPermille int `cbor:",omitempty"`
 }
 
 // NewRequestCommand validates and authorizes a mutation of peer. It does not verify a signed configuration.

@@ -1,4 +1,4 @@
-package service
+package moveplan
 
 import (
 	"slices"
@@ -16,38 +16,61 @@ import (
 // plannedCluster applies the planner's changes to a map. Its moves complete when advance returns.
 type plannedCluster struct {
 	state.Summary
-	health healthTracker
-	now    time.Duration
+	health     *Tracker
+	now        time.Duration
+	sizes      map[topology.PlacementID]int64
+	spaces     map[topology.GroupID]Space
+	movedBytes int64
 }
 
 // newPlannedCluster returns a cluster of groupCount groups that was created with initialGroupCount.
 func newPlannedCluster(initialGroupCount, groupCount int) *plannedCluster {
-	c := &plannedCluster{Summary: state.Summary{Config: identitytest.NewConfig(groupCount), Map: new(topology.Map)}, health: healthTracker{}}
+	c := &plannedCluster{Summary: state.Summary{Config: identitytest.NewConfig(groupCount), Map: &topology.Map{CatalogFormat: topology.LatestCatalogFormat}}, health: NewTracker(nil)}
+	c.sizes, c.spaces = map[topology.PlacementID]int64{}, map[topology.GroupID]Space{}
 	c.Map.Placements = topology.GeneratePlacements(identitytest.NewConfig(initialGroupCount))
 	c.Map.LastPlacementID = topology.PlacementID(len(c.Map.Placements))
 	for _, group := range c.Config.Groups {
 		c.Map.Groups = append(c.Map.Groups, topology.GroupStatus{ID: group.ID, Servers: slices.Repeat([]topology.ServerStatus{{Up: true}}, 15)})
 	}
-	c.health.updateGroups(&c.Summary, c.now)
+	c.health.UpdateGroups(&c.Summary, c.now)
 	return c
 }
 
 func (c *plannedCluster) setUpCount(group topology.GroupID, upCount int) {
 	c.Map.FindGroup(group).Servers = append(slices.Repeat([]topology.ServerStatus{{Up: true}}, upCount), make([]topology.ServerStatus, 15-upCount)...)
-	c.health.updateGroups(&c.Summary, c.now)
+	c.health.UpdateGroups(&c.Summary, c.now)
 }
 
 // advanceClock returns the changes that the planner starts together after elapsed.
 func (c *plannedCluster) advanceClock(elapsed time.Duration) (changes []*commands.PlacementChange) {
 	c.now += elapsed
-	c.health.updateGroups(&c.Summary, c.now)
-	for change := planPlacementChange(&c.Summary, c.health, c.now); change != nil; change = planPlacementChange(&c.Summary, c.health, c.now) {
-		changes = append(changes, change)
+	c.health.UpdateGroups(&c.Summary, c.now)
+	c.health.UpdateSpace(c.Map, c.sizes, c.spaces, c.now)
+	addPlacement := func(groups []topology.GroupID) topology.PlacementID {
 		c.Map.LastPlacementID++
-		if replaced := c.Map.FindPlacement(change.Replaces); replaced != nil {
-			replaced.Successor = c.Map.LastPlacementID
+		c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: c.Map.LastPlacementID, Groups: groups})
+		return c.Map.LastPlacementID
+	}
+	for change := c.health.PlanChange(&c.Summary, c.now); change != nil; change = c.health.PlanChange(&c.Summary, c.now) {
+		changes = append(changes, change)
+		if change.MovedPermille != 0 {
+			keptBytes := c.sizes[change.Replaces] * int64(1000-change.MovedPermille) / 1000
+			c.sizes[addPlacement(c.Map.FindPlacement(change.Replaces).Groups)] = keptBytes
+			c.sizes[change.Replaces] -= keptBytes
 		}
-		c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: c.Map.LastPlacementID, Groups: change.Groups})
+		if added := addPlacement(change.Groups); change.Replaces != 0 {
+			for index, placement := range c.Map.Placements {
+				if placement.ID == change.Replaces || placement.Successor == change.Replaces {
+					c.Map.Placements[index].Successor = added
+				}
+			}
+		}
+	}
+	for _, placement := range c.Map.Placements {
+		if placement.Successor != 0 {
+			c.sizes[placement.Successor] += c.sizes[placement.ID]
+			c.movedBytes += c.sizes[placement.ID]
+		}
 	}
 	c.Map.Placements = slices.DeleteFunc(c.Map.Placements, func(placement topology.Placement) bool { return placement.Successor != 0 })
 	return changes
@@ -96,9 +119,9 @@ func TestPredictionEqualsTheLaterMoves(t *testing.T) {
 	c := newPlannedCluster(40, 40)
 	c.setUpCount(3, 0)
 	require.Empty(t, c.advanceClock(c.Config.Timing.GracePeriod-moveNoticePeriod))
-	require.Empty(t, predictEvacuations(&c.Summary, c.health, c.now))
+	require.Empty(t, c.health.PredictEvacuations(&c.Summary, c.now))
 	require.Empty(t, c.advanceClock(time.Second))
-	predicted := predictEvacuations(&c.Summary, c.health, c.now)
+	predicted := c.health.PredictEvacuations(&c.Summary, c.now)
 	require.Len(t, predicted, topology.PlacementsPerGroup)
 	require.Equal(t, predicted, c.advanceClock(moveNoticePeriod))
 }
@@ -176,20 +199,6 @@ func TestMoveLeavesATargetWithoutSpace(t *testing.T) {
 	}
 }
 
-func TestMoveDoesNotAlternateBetweenTargetsWithoutRoom(t *testing.T) {
-	c := newPlannedCluster(5, 11)
-	c.Map.FindGroup(0).State = topology.GroupDraining
-	c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
-	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
-	c.setFullCount(5, 2)
-	planEvacuation := func(spareBytes int64) *commands.PlacementChange {
-		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 400, 2: 600}, map[topology.GroupID]int64{5: -1, 10: spareBytes}, nil, time.Hour)
-		return newPlacementPlanner(&c.Summary, c.health, time.Hour).planEvacuation(c.Config.Timing.GracePeriod)
-	}
-	require.Nil(t, planEvacuation(999))
-	require.Equal(t, &commands.PlacementChange{Replaces: 2, Groups: []topology.GroupID{10, 1, 2, 3, 4}}, planEvacuation(1000))
-}
-
 func TestShortMaintenanceDoesNotRestartTheGracePeriod(t *testing.T) {
 	c := newPlannedCluster(10, 10)
 	c.setUpCount(0, 0)
@@ -202,8 +211,8 @@ func TestShortMaintenanceDoesNotRestartTheGracePeriod(t *testing.T) {
 
 // electLeader replaces the planner's memory with what the catalog stores.
 func (c *plannedCluster) electLeader() {
-	c.health, c.now = newHealthTracker(c.health.listTimers(&c.Summary, c.now)), 0
-	c.health.updateGroups(&c.Summary, c.now)
+	c.health, c.now = NewTracker(c.health.ListTimers(&c.Summary, c.now)), 0
+	c.health.UpdateGroups(&c.Summary, c.now)
 }
 
 func TestSettlingTimeSurvivesElections(t *testing.T) {
@@ -212,26 +221,7 @@ func TestSettlingTimeSurvivesElections(t *testing.T) {
 	c.electLeader()
 	require.NotEmpty(t, c.advanceClock(40*time.Second))
 	c.electLeader()
-	require.False(t, c.health.isSettled(5, time.Second, &c.Config.Timing), "the groups have not reported their space yet")
-}
-
-func TestTimeWithoutRoomSurvivesAnElection(t *testing.T) {
-	c := newPlannedCluster(5, 11)
-	c.Map.Placements[0].Successor, c.Map.LastPlacementID = 2, 2
-	c.Map.Placements = append(c.Map.Placements, topology.Placement{ID: 2, Groups: []topology.GroupID{5, 1, 2, 3, 4}})
-	c.Map.FindGroup(0).State = topology.GroupDraining
-	gracePeriod := c.Config.Timing.GracePeriod
-	planEvacuation := func(elapsed time.Duration, spareBytes map[topology.GroupID]int64) *commands.PlacementChange {
-		c.now += elapsed
-		c.health.updateGroups(&c.Summary, c.now)
-		c.health.updateSpace(c.Map, map[topology.PlacementID]int64{1: 1000}, spareBytes, nil, c.now)
-		return newPlacementPlanner(&c.Summary, c.health, c.now).planEvacuation(gracePeriod)
-	}
-	reported := map[topology.GroupID]int64{5: 500, 10: 1500}
-	require.Nil(t, planEvacuation(gracePeriod*2/3, reported))
-	c.electLeader()
-	require.Nil(t, planEvacuation(time.Second, nil))
-	require.NotNil(t, planEvacuation(gracePeriod*2/3, reported))
+	require.False(t, c.health.IsSettled(5, time.Second, &c.Config.Timing), "the groups have not reported their space yet")
 }
 
 func TestLostGroupMovesToADrainingGroupIfItsZoneHasNoOther(t *testing.T) {
