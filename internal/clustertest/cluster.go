@@ -152,7 +152,7 @@ func newLogger(test testing.TB) *slog.Logger {
 	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("test", test.Name())
 }
 
-// GetConfig returns the cluster's first signed configuration.
+// GetConfig returns the cluster's first signed configuration, or that of the last AddGroups.
 func (c *Cluster) GetConfig() *topology.Config { return c.config }
 
 // ResolveTargets returns the servers that targets name, in ascending order.
@@ -177,4 +177,23 @@ func (c *Cluster) listNodes(targets []string) []*node {
 		nodes = append(nodes, c.nodes[id])
 	}
 	return nodes
+}
+
+// AddGroups applies a configuration with groupCount further groups, and starts them. No other call may overlap.
+func (c *Cluster) AddGroups(groupCount int) {
+	c.test.Helper()
+	options := c.options
+	options.GroupCount = len(c.config.Groups) + groupCount
+	added := newConfig(options).Groups[len(c.config.Groups):]
+	signed := c.Identity.UpdateConfig(func(config *topology.Config) { config.Groups = append(config.Groups, added...) })
+	c.config = c.Identity.GetConfig()
+	var targets []string
+	for _, group := range added {
+		targets = append(targets, group.ID.String())
+		for _, id := range c.config.ListGroupServers(group.ID) {
+			c.nodes[id] = &node{id: id, host: c.Network.AddHost(getHostName(id), group.Zone), disk: memdisk.New()}
+		}
+	}
+	require.NoError(c.test, c.Session.Catalog.ApplyConfig(c.test.Context(), signed))
+	c.Start(targets...)
 }

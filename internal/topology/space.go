@@ -3,8 +3,8 @@ package topology
 import "cmp"
 
 const (
-	// ordinaryFileBytes is the size of a large genome file.
-	ordinaryFileBytes = 2_000_000_000
+	// OrdinaryFileBytes is the size of a large genome file.
+	OrdinaryFileBytes = 2_000_000_000
 	// A small disk is nearly full only with less than 1/nearlyFullDivisor of its size left for shares.
 	nearlyFullDivisor = 20
 )
@@ -15,5 +15,5 @@ func (c *Config) ComputeSpareBytes(availableBytes, totalBytes int64) int64 {
 	if totalBytes <= 0 {
 		return 0
 	}
-	return cmp.Or(availableBytes-min(ordinaryFileBytes/int64(c.Dimension-c.RandomCount), totalBytes/nearlyFullDivisor), 1)
+	return cmp.Or(availableBytes-min(OrdinaryFileBytes/int64(c.Dimension-c.RandomCount), totalBytes/nearlyFullDivisor), 1)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/admin/dashboard"
 	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -48,10 +49,15 @@ func newHealthyReport(config *topology.Config) *health.Report {
 }
 
 func startDashboard(t *testing.T, fragment string) *fixture {
+	return startFailingDashboard(t, fragment, nil)
+}
+
+// startFailingDashboard is startDashboard whose reports fail with err until the test sets one.
+func startFailingDashboard(t *testing.T, fragment string, err error) *fixture {
 	t.Parallel()
 	f, credentials := new(fixture), identitytest.NewCluster(t, identitytest.NewConfig(10)).NewAdministratorCredentials()
-	f.setReport(func(*health.Report) {})
-	handler, err := dashboard.Start(t.Context(), dashboard.Options{
+	f.change.Store(new(func(context.Context, *health.Report) error { return err }))
+	handler, startErr := dashboard.Start(t.Context(), dashboard.Options{
 		Token: token, Credentials: credentials,
 		FetchReport: func(ctx context.Context) (*health.Report, error) {
 			report := newHealthyReport(credentials.GetConfig())
@@ -59,7 +65,7 @@ func startDashboard(t *testing.T, fragment string) *fixture {
 		},
 		CheckLabCertificates: func(context.Context) []health.Finding { return nil },
 	})
-	require.NoError(t, err)
+	require.NoError(t, startErr)
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		f.suspension.RLock()
 		defer f.suspension.RUnlock()
@@ -234,4 +240,14 @@ func TestUnreachableServersAreUnknown(t *testing.T) {
 	f.waitForText("state", "No catalog quorum")
 	require.Equal(t, []string{"0", "120"}, []string{countTiles("unknown"), countTiles("down")})
 	require.Regexp(t, "Servers up30 of 150.*Stored7 kB", f.getText("figures"))
+}
+
+func TestDashboardStartsWithoutTheClusterAndRepeatsTheSearch(t *testing.T) {
+	f := startFailingDashboard(t, tokenFragment, errcode.New(errcode.Unavailable, "none of the 150 servers answers: start them"))
+	f.waitForText("state", "None of the 150 servers answers: start them")
+	f.runSteps(chromedp.SendKeys("#search", "g03"))
+	f.waitForText("search-result", "Waiting for the first report.")
+	f.setReport(func(*health.Report) {})
+	f.waitForText("details", "Serverg03s00")
+	require.Empty(t, f.getText("search-result"))
 }

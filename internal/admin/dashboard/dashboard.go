@@ -39,7 +39,7 @@ type state struct {
 	Findings []health.Finding `json:"findings"`
 	// AgeMilliseconds is the time since the fetch of Report ended. The page needs no synchronized clock for it.
 	AgeMilliseconds int64 `json:"age_ms"`
-	// Error is set while Report is out of date.
+	// Error is set while Report is out of date, or nil.
 	Error   string                              `json:"error,omitempty"`
 	Samples []sample                            `json:"samples"`
 	Servers map[topology.ServerID]serverHistory `json:"servers"`
@@ -86,7 +86,8 @@ func Start(ctx context.Context, options Options) (http.Handler, error) {
 		return nil, errcode.New(errcode.Config, "the access token has %d characters; it needs at least %d", len(options.Token), minTokenLength)
 	}
 	d := &dashboard{Options: options}
-	if err := d.updateState(ctx); err != nil {
+	// The page is needed most while the cluster is down.
+	if err := d.updateState(ctx); err != nil && errcode.GetCode(err) != errcode.Unavailable {
 		return nil, err
 	}
 	go func() {
@@ -134,7 +135,7 @@ func (d *dashboard) updateState(ctx context.Context) error {
 	}
 	for server := range report.AllServers() {
 		history := previous.Servers[server.ID]
-		history.Address, _ = d.Credentials.GetConfig().GetAddress(server.ID)
+		history.Address, _ = d.Credentials.GetConfig().GetMachineAddress(*cmp.Or(server.Spare, &server.ID))
 		history.Version = cmp.Or(server.Version, history.Version)
 		if server.Error != "" {
 			history.LastError, history.LastErrorAt = server.Error, now

@@ -25,6 +25,9 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.SurvivableLosses < 0, report.adviseOnUnreadableFiles(), "some files are unreadable")
 		addFinding(report.WriteRefusal != "", "free or add space on the full servers, and start those that are down",
 			"writes are refused: %s", report.WriteRefusal)
+		if largest := report.LargestFileBytes; largest != nil && report.WriteRefusal == "" {
+			addFinding(true, "delete files or add a group", "only files of up to about %s still fit", FormatBytes(*largest))
+		}
 		addFinding(report.IsMarginUnknown, "stop no server, and check again in a minute", "the safety margin is unknown, so files may be unreadable")
 		addFinding(report.DegradedSegmentCount > 0, "follow the repair with coset status; stop no more servers until it ends",
 			"%s shares; %s", FormatCount(report.DegradedSegmentCount, "segment lacks", "segments lack"), report.DescribeMargin())
@@ -80,6 +83,8 @@ func (r *Report) AdviseOnQuorum() string {
 			advice += ", above all the voters " + voterList
 		}
 		return advice
+	case len(r.listExhaustedVoters()) > 0:
+		return "free space on the file systems of those servers, outside their data directories; the catalog then continues by itself"
 	case len(downVoters) > 0:
 		return fmt.Sprintf("start the voters %s with their disks; if those are lost, %s", voterList, recovery)
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:

@@ -47,17 +47,14 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
 		report.addVoters(config, status.Membership, status.UnconfirmedVoters...)
 		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })
-		if err := report.checkWritable(config, status.Map); err != nil {
-			report.WriteRefusal = err.Error()
-		}
-		report.Healthy = report.Healthy && report.WriteRefusal == "" && !report.IsMarginUnknown && len(report.BlockedBuckets) == 0
+		report.addSpace(config, status.Map)
+		report.Healthy = report.Healthy && !report.IsMarginUnknown && len(report.BlockedBuckets) == 0
 	case report.answerCount > 0:
 		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
 		report.IsCallerCutOff = report.isCallerCutOff()
 		report.markUnconfirmedOutages(func(topology.ServerID) bool { return report.IsCallerCutOff })
 	default:
-		return nil, errcode.New(errcode.Unavailable, "none of the %d servers answers; check that the cluster runs and can be reached from here, "+
-			"and that this certificate is not revoked: %v", report.ServersTotal, catalogErr)
+		return nil, report.explainSilence()
 	}
 	return report, nil
 }
@@ -97,7 +94,7 @@ func newReport(config *topology.Config, inspections []membership.Inspection) *Re
 				groupReport.ServersUp++
 				report.StoredBytes += server.StoredBytes + server.IncompleteBytes
 				report.IncompleteBytes += server.IncompleteBytes
-				report.FreeBytes += server.FreeBytes
+				report.FreeBytes += server.AvailableBytes
 				report.Scrub.UnverifiedShareCount += server.UnverifiedCount
 				report.TotalBytes += server.TotalBytes
 			}
@@ -125,6 +122,8 @@ func newServerReport(config *topology.Config, inspection membership.Inspection) 
 		ID: inspection.Server, Up: status.DiskFailure == "", Status: *status, CertificateExpiresAt: status.Certificate.NotAfter,
 		ClockSkew: (max(0, status.Clock.Sub(inspection.ReceivedAt)) + min(0, status.Clock.Sub(inspection.SentAt))).Seconds(),
 	}
+	report.AvailableBytes = max(0, status.FreeBytes-status.ReservedBytes)
+	report.IsNearlyFull = config.ComputeSpareBytes(status.FreeBytes-status.ReservedBytes, status.TotalBytes) < 0
 	if !report.Up {
 		report.Error = "disk failed: " + status.DiskFailure
 	}

@@ -56,7 +56,8 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 			return describeIf(s.Full, s, "")
 		}},
 		{"low disk space", "add a group before the disks are full", func(s *ServerReport) string {
-			return describeIf(!s.Full && s.FreeBytes < s.TotalBytes/100*lowSpacePercent, s, " (%d%% free)", 100*s.FreeBytes/max(1, s.TotalBytes))
+			isLow := s.IsNearlyFull || s.AvailableBytes < s.TotalBytes/100*lowSpacePercent
+			return describeIf(!s.Full && isLow, s, " (%d%% free)", 100*s.AvailableBytes/max(1, s.TotalBytes))
 		}},
 		{"corrupt shares dropped since start", "check the disk and replace the server if the count grows; repair rebuilds the shares",
 			func(s *ServerReport) string {
@@ -148,9 +149,5 @@ func appendFinding(findings []Finding, problem string, affected []string, action
 	if len(affected) == 0 {
 		return findings
 	}
-	problem += ": " + strings.Join(affected[:min(len(affected), maxNamedServerCount)], ", ")
-	if len(affected) > maxNamedServerCount {
-		problem += fmt.Sprintf(" and %d more", len(affected)-maxNamedServerCount)
-	}
-	return append(findings, Finding{problem, action})
+	return append(findings, Finding{problem + ": " + formatNames(affected), action})
 }

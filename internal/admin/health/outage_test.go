@@ -88,3 +88,12 @@ func TestLostSharesCountUntilTheirKeyIsDeleted(t *testing.T) {
 		require.Equal(t, 18, cluster.FetchReport().FileSurvivableLosses)
 	})
 }
+
+func TestStoppedClusterGetsOneSentence(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.Kill(clustertest.AllServers)
+		_, err := health.FetchReport(t.Context(), cluster.Session)
+		require.EqualError(t, err, "none of the 75 servers answers: their machines refuse connections, so start the servers")
+	})
+}

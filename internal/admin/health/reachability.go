@@ -3,6 +3,7 @@ package health
 import (
 	"slices"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -47,4 +48,18 @@ func (r *Report) countUnconfirmedOutages() (count int) {
 		}
 	}
 	return count
+}
+
+// explainSilence returns the error of a report without any answer. The next step depends on how the servers failed.
+func (r *Report) explainSilence() error {
+	advice := "check this machine's network, and that the servers run"
+	for server := range r.AllServers() {
+		if server.hasRefused {
+			advice = "their machines refuse connections, so start the servers"
+		} else if !server.hasTimedOut {
+			advice = server.Error
+			break
+		}
+	}
+	return errcode.New(errcode.Unavailable, "none of the %d servers answers: %s", r.ServersTotal, advice)
 }

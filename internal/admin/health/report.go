@@ -16,7 +16,7 @@ import (
 // Report is the state of a cluster. Its JSON form is the output of coset status --json.
 type Report struct {
 	// Healthy means that the catalog answers with all its voters, every server of every placement is up, no segment lacks a share
-	// or has a wrong one, the margin is known, and writes are accepted.
+	// or has a wrong one, the margin is known, writes are accepted, and no disk of a placement is full.
 	Healthy      bool `json:"healthy"`
 	ServersTotal int  `json:"servers_total"`
 	ServersUp    int  `json:"servers_up"`
@@ -35,10 +35,12 @@ type Report struct {
 
 	ObjectCount  int64 `json:"object_count"`
 	LogicalBytes int64 `json:"logical_bytes"`
-	// StoredBytes, FreeBytes and TotalBytes are sums over the servers that are up.
+	// StoredBytes, FreeBytes and TotalBytes are sums over the servers that are up. FreeBytes sums their AvailableBytes.
 	StoredBytes int64 `json:"stored_bytes"`
 	FreeBytes   int64 `json:"free_bytes"`
 	TotalBytes  int64 `json:"total_bytes"`
+	// LargestFileBytes estimates the largest file that still fits. It is nil while an ordinary one does.
+	LargestFileBytes *int64 `json:"largest_file_bytes,omitempty"`
 	// IncompleteBytes is the part of StoredBytes that belongs to unfinished writes and repairs.
 	IncompleteBytes int64 `json:"incomplete_bytes"`
 
@@ -148,7 +150,9 @@ type ServerReport struct {
 	IsPrimaryReturning bool `json:"primary_returning,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
-	// IsNearlyFull is set if the server lacks room for an ordinary file, and the cluster refuses such files for lack of space.
+	// AvailableBytes is FreeBytes without the reserve, which no share may take.
+	AvailableBytes int64 `json:"available_bytes"`
+	// IsNearlyFull is set if the server lacks room for an ordinary file.
 	IsNearlyFull bool `json:"nearly_full,omitempty"`
 	// IsCatchingUp is set while the server holds fewer shares than its placements have segments.
 	IsCatchingUp bool `json:"catching_up,omitempty"`

@@ -17,6 +17,9 @@ const (
 	Critical Level = "critical"
 )
 
+// RefusalSuffix ends the cause of a cluster without a catalog quorum.
+const RefusalSuffix = ": reads and writes are refused"
+
 // Verdict summarizes a report for coset status and the dashboard. Cause is empty at the level Healthy only.
 type Verdict struct {
 	Level Level  `json:"level"`
@@ -28,8 +31,10 @@ func (r *Report) GetVerdict() Verdict {
 	switch {
 	case r.IsCallerCutOff:
 		return Verdict{Critical, "the catalog cannot be reached from here"}
+	case r.CatalogError != "" && len(r.listExhaustedVoters()) > 0:
+		return Verdict{Critical, "the catalog has stopped, because its disks are full: " + formatNames(r.listExhaustedVoters())}
 	case r.CatalogError != "":
-		return Verdict{Critical, "no catalog quorum: reads and writes are refused"}
+		return Verdict{Critical, "no catalog quorum" + RefusalSuffix}
 	case r.SurvivableLosses < 0:
 		return Verdict{Critical, "some files are unreadable"}
 	case r.Scrub.InconsistentSegmentCount > 0:
@@ -54,6 +59,8 @@ func (r *Report) describeDegradation() string {
 		return fmt.Sprintf("1 of %d servers is down", r.ServersTotal)
 	case downCount > 0:
 		return fmt.Sprintf("%d of %d servers are down", downCount, r.ServersTotal)
+	case r.describeFullDisks() != "":
+		return r.describeFullDisks()
 	case r.Repair.MovingPlacementCount > 0:
 		return FormatCount(r.Repair.MovingPlacementCount, "placement is", "placements are") + " moving to other groups"
 	case r.DegradedSegmentCount > 0:

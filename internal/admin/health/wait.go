@@ -104,7 +104,7 @@ func (r *Report) explainDegradation() error {
 		return fmt.Errorf("%d segments have wrong shares", r.Scrub.InconsistentSegmentCount)
 	case slices.ContainsFunc(r.Groups, func(group GroupReport) bool { return group.PlacementCount > 0 && group.ServersUp < len(group.Servers) }):
 		return fmt.Errorf("a placement lacks servers, with %d of %d servers up", r.ServersUp, r.ServersTotal)
-	case r.WriteRefusal != "" && r.WriteRefusal != errNearlyFull.Error():
+	case r.WriteRefusal != "" && r.LargestFileBytes == nil:
 		return errors.New("writes are refused: " + r.WriteRefusal)
 	case r.findReturningPrimary() != nil:
 		return fmt.Errorf("%s is returning to its own machine", r.findReturningPrimary().ID)

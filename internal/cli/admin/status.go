@@ -54,7 +54,7 @@ func printStatus(output io.Writer, report *health.Report) error {
 	case report.IsCallerCutOff:
 		fmt.Fprintf(table, "State:\tunknown (%s)\n", verdict.Cause)
 	case report.CatalogError != "":
-		fmt.Fprintf(table, "State:\tunavailable (no catalog quorum)\n")
+		fmt.Fprintf(table, "State:\tunavailable (%s)\n", strings.TrimSuffix(verdict.Cause, health.RefusalSuffix))
 	default:
 		fmt.Fprintf(table, "State:\t%s; %s\n", verdict.Level, report.DescribeMargin())
 		if verdict.Cause != "" {

@@ -10,6 +10,8 @@ const maxAgeMilliseconds = 12_000;
 
 // latest is the last document from the dashboard, and receivedAt its time on both of the browser's clocks.
 let latest, receivedAt, requestError, selectedID, refreshTimer;
+// isSearchPending is set while the text of the search field has found nothing.
+let isSearchPending = false;
 
 // getAge uses the wall clock too, because the monotonic one stops while a laptop sleeps.
 function getAge() {
@@ -37,9 +39,10 @@ function showFigures(report, isStale) {
   const unknownCount = report.groups.flatMap((group) => group.servers).filter((server) => server.unreachable_from_here).length;
   const fromAllServers = (value) => (isStale || unknownCount > 0 ? "unknown" : value);
   const upCount = `${unknownCount > 0 ? "at least " : ""}${report.servers_up} of ${report.servers_total}`;
+  const spares = report.spares ? `, with ${report.spares.filter((spare) => spare.state === "free").length} of ${formatQuantity(report.spares.length, "spare")} free` : "";
   const figures = [
     ["Safety margin", fromCatalog(describeMargin(report)), "further losses that every file survives"],
-    ["Servers up", fromServers(upCount), unknownCount > 0 ? `${unknownCount} unknown` : `in ${formatQuantity(report.groups.length, "group")}`],
+    ["Servers up", fromServers(upCount), unknownCount > 0 ? `${unknownCount} unknown` : `in ${formatQuantity(report.groups.length, "group")}${spares}`],
     ["Degraded segments", fromCatalog(fromAllServers(formatCount(report.degraded_segment_count))), `repair: ${fromCatalog(describeRepair(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],
     ["Stored", fromAllServers(formatBytes(report.stored_bytes)), fromAllServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
@@ -62,6 +65,7 @@ function showState(level, text) {
 function showPage() {
   if (!latest) return showState(requestError ? "critical" : "", requestError ?? "Loading");
   const { report, verdict, findings, samples } = latest;
+  if (!report) return showState("critical", describeVerdict({ level: "critical", cause: requestError ?? latest.error }));
   const staleCause = requestError ?? latest.error ?? (getAge() > maxAgeMilliseconds ? "the dashboard has no newer report" : undefined);
   const isStale = staleCause !== undefined;
   document.body.classList.toggle("stale", isStale);
@@ -94,6 +98,7 @@ async function refreshPage() {
   } catch (error) {
     requestError = `the dashboard does not answer (${error.message})`;
   }
+  if (isSearchPending) runSearch();
   showPage();
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshPage, refreshMilliseconds);
@@ -111,9 +116,17 @@ function takeToken() {
 
 // selectServer closes the details if id is undefined.
 function selectServer(id, searchMessage = "") {
-  selectedID = id;
+  [selectedID, isSearchPending] = [id, !id && searchMessage !== ""];
   setChildren("search-result", [searchMessage]);
   showPage();
+}
+
+function runSearch() {
+  const text = document.getElementById("search").value;
+  const id = latest?.report ? findServer(latest, text) : undefined;
+  const failure = latest?.report ? "No server or group has this name or address." : "Waiting for the first report.";
+  selectServer(id, id || !text.trim() ? "" : failure);
+  document.querySelector(`[data-server="${id}"]`)?.scrollIntoView({ block: "nearest" });
 }
 
 function closeDetails() {
@@ -131,10 +144,7 @@ for (const type of ["click", "focusin"]) {
     button.scrollIntoView({ block: "nearest" });
   });
 }
-document.getElementById("search").addEventListener("input", ({ target: { value } }) => {
-  const id = latest && findServer(latest.servers, value);
-  selectServer(id, id || !value.trim() ? "" : "No server has this name or address.");
-});
+document.getElementById("search").addEventListener("input", runSearch);
 document.getElementById("details").addEventListener("click", (event) => event.target.closest("button") && closeDetails());
 addEventListener("keydown", (event) => event.key === "Escape" && closeDetails());
 addEventListener("hashchange", takeToken);

@@ -34,11 +34,12 @@ export function createZones(report, selectedID, isStale) {
     createElement("div", {}, createElement("h3", {}, `Zone ${zone}`), ...groups.map((group) => createGroup(group, selectedID, isStale))));
 }
 
-// findServer takes a name or an address, and returns the ID or undefined.
-export function findServer(servers, text) {
+// findServer takes an address, or the name of a server, of the spare that serves in its place or of its group. It returns the
+// ID, which for a group is that of its first server, or undefined.
+export function findServer({ report, servers }, text) {
   const query = text.trim().toLowerCase();
-  return Object.keys(servers).find((id) => [id, servers[id].address, servers[id].address.replace(/:\d+$/, "")]
-    .some((name) => name.toLowerCase() === query));
+  return report.groups.flatMap((group) => group.servers).find(({ id, spare }) =>
+    [id, spare ?? id, id.split("s")[0], servers[id].address, servers[id].address.replace(/:\d+$/, "")].some((name) => name.toLowerCase() === query))?.id;
 }
 
 export function createDetails({ report, servers }, id, isStale) {
@@ -48,10 +49,11 @@ export function createDetails({ report, servers }, id, isStale) {
   const rows = [
     ["Server", id], ["State", getServerState(server, isStale)[1]], ["Address", history.address], ["Version", history.version ?? "unknown"],
   ];
+  if (server.spare) rows.push(["Served by spare", server.spare]);
   if (history.last_error) rows.push(["Last error", `${history.last_error} (seen ${new Date(history.last_error_at).toLocaleString()})`]);
   if (server.up && !isStale) {
     rows.push(["Warnings", history.warnings?.join("; ") ?? "none"],
-      ["Shares", `${formatCount(server.share_count)} (${formatBytes(server.stored_bytes)})`], ["Free", formatBytes(server.free_bytes)],
+      ["Shares", `${formatCount(server.share_count)} (${formatBytes(server.stored_bytes)})`], ["Free", formatBytes(server.available_bytes)],
       ["Catalog voter", server.voting ? "yes" : "no"], ["Certificate expires", server.certificate_expires_at?.slice(0, 10) ?? "unknown"],
       ["Last scrub", server.scrubbed_at?.slice(0, 10) ?? "none yet"]);
   }
