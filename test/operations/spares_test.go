@@ -41,7 +41,9 @@ func TestSpareServesThroughARotationAndBecomesTheServer(t *testing.T) {
 	o.waitForStatus("4 of 5 free, 1 standby")
 	o.requireSuccess("dev kill --dir DIR g03s07")
 	o.waitForStatus("g03x00 as g03s07")
-	o.waitForOutput("doctor", func(output string) bool { return strings.Contains(output, "the next dead server waits for an operator: g03\n") })
+	o.waitForOutput("doctor", func(output string) bool {
+		return strings.Contains(output, "the next dead server waits for an operator: g03\n")
+	})
 
 	takeover := o.readFile("servers/g03x00/data/takeover")
 	o.requireSuccess("cluster rotate-ca begin --dir DIR")
