@@ -72,6 +72,8 @@ type Options struct {
 	// NewRecoveryCommand, if set, returns the command that a recovery applies after the surviving log. It enters no log: one
 	// member applies it, and the others get the result in a snapshot.
 	NewRecoveryCommand func(caller string, isLossless bool) []byte
+	// SequentialPrefixes are the first bytes of the state's keys that are read only in order, and so need no page cache.
+	SequentialPrefixes []byte
 	// TickInterval is the heartbeat interval, 50 ms by default. The election timeout is 10 to 20 intervals,
 	// and up to timing.MaxSlowdown times that while messages are late.
 	TickInterval time.Duration

@@ -38,7 +38,8 @@ func (n *node) startRaftLocked() (err error) {
 	}
 	n.term = n.log.HardState.Term
 	tasks := []func() error{n.runReadyLoop, n.runAppender, n.runApplier, n.runMonitor, n.runPeerPolls, n.runReserveMonitor, n.runLineageMonitor,
-		n.runLeaseRenewal, func() error { return n.database.RunScrubber(n.ctx) }}
+		n.runLeaseRenewal, func() error { return n.database.RunScrubber(n.ctx) },
+		func() error { return n.database.RunPreloader(n.ctx, n.options.SequentialPrefixes) }}
 	for _, task := range tasks {
 		n.spawnLocked(task)
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -95,7 +96,7 @@ func New(options Options) (*Service, error) {
 		Server: options.Server, Client: options.Client, FS: options.FS, DataDirectory: options.DataDirectory,
 		Lineage: options.Catalog.GetLineage(), ListDownServers: s.listDownServers, GetArbiters: s.getArbiters,
 		StateMachine: s.machine, Logger: options.Logger, OnFailure: options.OnFailure, GetCommandTime: getCommandTime,
-		NewRecoveryCommand: newRecoveryCommand,
+		NewRecoveryCommand: newRecoveryCommand, SequentialPrefixes: []byte{schema.TableAudit, schema.TableIndex, schema.TableDeadLog},
 	})
 	if err != nil {
 		return nil, err

@@ -107,9 +107,13 @@ func (d *Database) RunScrubber(ctx context.Context) error {
 	}
 }
 
+func (d *Database) getTablePath(table pebble.SSTableInfo) string {
+	return d.fs.PathJoin(d.Directory, table.BackingSSTNum.String()+".sst")
+}
+
 // verifyTable reads the file past the block cache.
 func (d *Database) verifyTable(ctx context.Context, table pebble.SSTableInfo) error {
-	file, err := d.options.FS.Open(d.fs.PathJoin(d.Directory, table.BackingSSTNum.String()+".sst"))
+	file, err := d.options.FS.Open(d.getTablePath(table))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // A compaction has replaced the table.
 	} else if err != nil {

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -31,9 +32,14 @@ var spareServer = topology.ServerID{Group: 0, Slot: 1}
 type cluster struct {
 	entryCount int
 	directory  string
-	files      *devcluster.Cluster
-	admin      *session.Session
-	processes  map[topology.ServerID]*exec.Cmd
+	// executable, if set, replaces this program in the processes.
+	executable string
+	// clients, if any, replace admin in the load.
+	clients        []*session.Session
+	operationCount atomic.Int64
+	files          *devcluster.Cluster
+	admin          *session.Session
+	processes      map[topology.ServerID]*exec.Cmd
 }
 
 func (c *cluster) getConfigPath(server topology.ServerID) string {
@@ -86,7 +92,7 @@ func (c *cluster) seedVoters(voters []topology.ServerID) error {
 }
 
 func (c *cluster) startProcess(server topology.ServerID) error {
-	process := exec.Command(c.files.GetExecutable(), "-voter", c.getConfigPath(server))
+	process := exec.Command(cmp.Or(c.executable, c.files.GetExecutable()), "--config", c.getConfigPath(server))
 	process.Env = append(os.Environ(), "GOMAXPROCS=4")
 	logFile, err := os.Create(c.files.GetLogPath(server))
 	if err != nil {

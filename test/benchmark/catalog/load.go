@@ -57,10 +57,15 @@ func (c *cluster) runLoad(ctx context.Context, label string) bench.Percentiles {
 func (c *cluster) runOperation(isLookup bool, entry int) error {
 	ctx, cancel := context.WithTimeout(context.Background(), operationTimeout)
 	defer cancel()
+	client := c.admin.Catalog
+	if len(c.clients) > 0 {
+		client = c.clients[c.operationCount.Add(1)%int64(len(c.clients))].Catalog
+	}
 	config, clusterMap := c.admin.Credentials.GetConfig(), c.admin.Catalog.GetCachedMap()
 	head := catalog.WrittenSegment{Record: newHead(config, clusterMap, entry, rand.Uint64())}
 	if isLookup {
-		version, err := c.admin.Catalog.Lookup(ctx, devcluster.Bucket, getKey(entry))
+		client.PrefetchMap()
+		version, err := client.Lookup(ctx, devcluster.Bucket, getKey(entry))
 		if err == nil && !bytes.HasPrefix(version.Head.Descriptor.Nonce[:], head.Record.Descriptor.Nonce[:8]) {
 			return fmt.Errorf("the lookup of entry %d returned another entry", entry)
 		}
@@ -73,6 +78,6 @@ func (c *cluster) runOperation(isLookup bool, entry int) error {
 	for _, server := range clusterMap.Placements[0].ListServers(config) {
 		head.Acknowledgements = append(head.Acknowledgements, getDiskID(server))
 	}
-	_, err := c.admin.Catalog.Commit(ctx, catalog.CommitRequest{Key: getKey(entry), Head: head})
+	_, err := client.Commit(ctx, catalog.CommitRequest{Key: getKey(entry), Head: head})
 	return err
 }

@@ -28,8 +28,9 @@ var (
 	window      = flag.Duration("window", 10*time.Second, "duration of one measurement")
 	roundCount  = flag.Int("rounds", 5, "measurements of each catalog, in alternation")
 	isReplacing = flag.Bool("replace", true, "end with the replacement of a voter of the large catalog")
+	clientCount = flag.Int("clients", 0, "measure instead a burst of this many new clients, on the large catalog with modelled hard disks")
 	basePort    = flag.Int("base-port", 18000, "first of 150 ports")
-	voterConfig = flag.String("voter", "", "internal: run the voter with this server configuration")
+	voterConfig = flag.String("config", "", "internal: run the voter with this server configuration")
 )
 
 func main() {
@@ -52,6 +53,9 @@ func runBenchmark(ctx context.Context) (err error) {
 			return err
 		}
 		defer os.RemoveAll(*directory)
+	}
+	if *clientCount > 0 {
+		return runBurst(ctx)
 	}
 	var clusters []*cluster
 	var generation errgroup.Group

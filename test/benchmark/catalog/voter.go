@@ -38,7 +38,7 @@ func openVoter(configPath string) (*voter, error) {
 	v := &voter{
 		settings: settings,
 		server:   transport.NewServer(transport.ServerOptions{Credentials: credentials}),
-		client:   transport.NewClient(transport.ClientOptions{Credentials: credentials}),
+		client:   transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dialWithDelay}),
 	}
 	v.service, err = service.New(service.Options{
 		Credentials: credentials, Server: v.server, Client: v.client, Catalog: catalogclient.NewClient(v.client, credentials), DataDirectory: settings.DataDirectory,

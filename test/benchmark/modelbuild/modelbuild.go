@@ -32,6 +32,11 @@ func BuildRevision(ctx context.Context, outputDirectory, revision string) (*Buil
 	return &Build{outputDirectory}, buildPackages(ctx, outputDirectory, revision, "./cmd/coset", "./"+provisionPackage)
 }
 
+// BuildProgram builds the main package at packagePath of the working tree in outputDirectory, and returns the binary's path.
+func BuildProgram(ctx context.Context, outputDirectory, packagePath string) (string, error) {
+	return filepath.Join(outputDirectory, filepath.Base(packagePath)), buildPackages(ctx, outputDirectory, "", packagePath)
+}
+
 // Provision is devcluster.Provision of the build's revision. The cluster runs the build's binary.
 func (b *Build) Provision(ctx context.Context, options devcluster.Options) (*devcluster.Cluster, error) {
 	encoded, err := json.Marshal(options)
