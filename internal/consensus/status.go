@@ -28,6 +28,22 @@ func (h *Host) GetStatus() Status {
 	return Status{}
 }
 
+// GetBriefStatus is GetStatus without Progress and SlowVoters, which take a tenth of a busy leader's CPU time.
+func (h *Host) GetBriefStatus() (status Status) {
+	if n := h.current.Load(); n != nil {
+		_ = n.withLock(func() error { status = n.getBriefStatusLocked(); return nil })
+	}
+	return status
+}
+
+func (n *node) getBriefStatusLocked() Status {
+	return Status{
+		Member: n.identity.Member, ClusterID: cmp.Or(n.log.Applied.HistoryID, n.identity.ClusterID), IsGateOpen: n.checkGateLocked() == nil,
+		IsLeader: n.isLeader, Leader: n.leader, Term: n.term,
+		AppliedIndex: n.log.Applied.Position.Index, Membership: n.log.Applied.Membership,
+	}
+}
+
 // FollowsLossyRecovery reports whether a recovery has drawn Status.ClusterID. It is true if no member runs, because that is then unknown.
 func (h *Host) FollowsLossyRecovery() bool {
 	isLossy := true
@@ -42,11 +58,7 @@ func (h *Host) FollowsLossyRecovery() bool {
 
 func (n *node) getStatus() (status Status) {
 	_ = n.withLock(func() error {
-		status = Status{
-			Member: n.identity.Member, ClusterID: cmp.Or(n.log.Applied.HistoryID, n.identity.ClusterID), IsGateOpen: n.checkGateLocked() == nil,
-			IsLeader: n.isLeader, Leader: n.leader, Term: n.term,
-			AppliedIndex: n.log.Applied.Position.Index, Membership: n.log.Applied.Membership,
-		}
+		status = n.getBriefStatusLocked()
 		if n.isLeader {
 			status.Progress = n.listProgressLocked()
 		}

@@ -69,6 +69,7 @@ func TestRoundTripsAndConnectionsOfNewClients(t *testing.T) {
 				assert.LessOrEqual(t, roundTripCount, maxRoundTrips[1])
 				assert.LessOrEqual(t, dialCount, 57+8)
 			}
+			assert.Zero(t, reader.GetStatistics().HedgeCount, "a dial is not a late answer")
 		}
 		checkClients(clustertest.LabOptions{Name: "outside", Link: memnet.Link{Delay: roundTrip / 2}}, 0)
 		cluster.SetZoneLinks(memnet.Link{Delay: roundTrip / 2})

@@ -19,10 +19,10 @@ const (
 	minLookupHedgeDelay = 5 * time.Millisecond
 	// spareVoterCount is the number of slow or lying voters that delay no lookup.
 	spareVoterCount = 2
-	// A lookup falls back to ReadIndex once it has had no answer for leaderlessTimeout, or for twice the time of its first answer.
-	// Before that answer it waits up to maxDialWait for its connections, which the fallback would need too.
+	// A lookup falls back to ReadIndex leaderlessTimeout after its second answer, or twice the time of that answer. The fallback needs
+	// two voters too, and would add to their overload, so with fewer replies the lookup waits for up to maxReplyWait.
 	leaderlessTimeout = 500 * time.Millisecond
-	maxDialWait       = 2 * time.Second
+	maxReplyWait      = 4 * time.Second
 	// refusalLifetime is how long a versionRefusal makes its voter a suspect.
 	refusalLifetime = time.Second
 )
@@ -102,8 +102,7 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 	l.askVoters(1, versionTag)
 	l.askVoters(initialCount-1, digestOnlyTag)
 	lookupHedgeDelay, expiryCount := minLookupHedgeDelay+2*latency, 0
-	isDialing := connectedCount < quorumSize
-	if isDialing {
+	if connectedCount < quorumSize {
 		lookupHedgeDelay = max(lookupHedgeDelay, hedgeDelay) // A hedge would only add dials.
 	}
 	hedgeTimer := time.NewTimer(lookupHedgeDelay)
@@ -114,13 +113,14 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 			l.pendingCount--
 			if !l.recordAnswer(call) {
 				l.askVoters(1, digestOnlyTag)
-			} else if l.answerCount++; l.answerCount == 1 {
+			} else if l.answerCount++; l.answerCount == agreeingVoterCount {
 				timeout.Reset(max(leaderlessTimeout, 2*time.Since(startTime)))
 			}
 		case <-timeout.C:
-			if !isDialing || l.replyCount > 0 || time.Since(startTime) >= maxDialWait || !slices.Equal(voters, l.client.getVoters()) {
+			if l.replyCount >= agreeingVoterCount || time.Since(startTime) >= maxReplyWait || !slices.Equal(voters, l.client.getVoters()) {
 				return nil, errcode.Unavailable, false
 			}
+			l.client.startRefresh(0) // The voters may have been replaced.
 			timeout.Reset(leaderlessTimeout)
 		case <-ctx.Done():
 			return nil, errcode.Unavailable, false

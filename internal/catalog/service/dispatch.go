@@ -39,7 +39,7 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 			return nil, err
 		}
 		reply := &catalog.Reply[Value]{Value: value}
-		if leader := s.host.GetStatus().Leader; leader != 0 {
+		if leader := s.host.GetBriefStatus().Leader; leader != 0 {
 			reply.Leader = new(leader.GetServer())
 		}
 		if clusterMap := s.getMap(); clusterMap != nil {
@@ -96,7 +96,7 @@ func readInQueue[Value any](ctx context.Context, s *Service, queue *fairqueue.Qu
 }
 
 func (s *Service) checkServing() error {
-	if status := s.host.GetStatus(); !s.isInitialized(&status) || s.host.CheckLease() != nil {
+	if status := s.host.GetBriefStatus(); !s.isInitialized(&status) || s.host.CheckLease() != nil {
 		return errNotServing
 	}
 	return nil

@@ -20,7 +20,7 @@ func (s *Service) openReadLog() *readlog.Log {
 	return readlog.Open(readlog.Options{
 		FS: s.options.FS, Directory: s.options.DataDirectory, Logger: s.options.Logger,
 		Commit:   s.options.Catalog.RecordCalls,
-		IsMember: func() bool { return s.host.GetStatus().Member != 0 },
+		IsMember: func() bool { return s.host.GetBriefStatus().Member != 0 },
 	})
 }
 
@@ -71,7 +71,7 @@ func (s *Service) addReadRecord(ctx context.Context, record catalog.AuditRecord,
 
 // sendRecordCopies returns nil once the other voters that have stored the record make a quorum with this one.
 func (s *Service) sendRecordCopies(ctx context.Context, request *catalog.RecordCopy) error {
-	voters := quorum.ListServers(s.host.GetStatus().Membership.Voters)
+	voters := quorum.ListServers(s.host.GetBriefStatus().Membership.Voters)
 	others := slices.DeleteFunc(slices.Clone(voters), func(voter topology.ServerID) bool { return voter == s.getSelf() })
 	missingCount := quorum.GetSize(len(voters)) - (len(voters) - len(others))
 	catalog.RecordCopyEndpoint.CallServers(ctx, s.options.Client, others, request, func(_ topology.ServerID, _ *catalog.Empty, err error) bool {
@@ -87,7 +87,7 @@ func (s *Service) sendRecordCopies(ctx context.Context, request *catalog.RecordC
 }
 
 func (s *Service) handleRecordCopy(ctx context.Context, peer *identity.Peer, request *catalog.RecordCopy) (*catalog.Empty, error) {
-	if !peer.IsServer() || !slices.Contains(quorum.ListServers(s.host.GetStatus().Membership.ListMembers()), peer.Server) {
+	if !peer.IsServer() || !slices.Contains(quorum.ListServers(s.host.GetBriefStatus().Membership.ListMembers()), peer.Server) {
 		return nil, errcode.New(errcode.Unavailable, "%s does not know %s as a member of the catalog", s.getSelf(), peer.GetSubject())
 	}
 	if err := request.Validate(); err != nil {

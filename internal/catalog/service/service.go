@@ -132,7 +132,7 @@ func (s *Service) applyConfig(signed []byte) {
 // getOwnMap returns the map of this server's own state if it is a serving member, and otherwise nil.
 func (s *Service) getOwnMap() *topology.Map {
 	// The map of a backup that no leader has adapted yet has closed epochs and stale liveness.
-	if status, summary := s.host.GetStatus(), s.machine.GetSummary(); status.IsGateOpen && summary != nil && summary.ClusterID == status.ClusterID {
+	if status, summary := s.host.GetBriefStatus(), s.machine.GetSummary(); status.IsGateOpen && summary != nil && summary.ClusterID == status.ClusterID {
 		return summary.Map
 	}
 	return nil

@@ -179,7 +179,7 @@ func (c *controller) newRoomCheck() func(topology.ServerID) bool {
 func (s *Service) needsVoterMargin(command *commands.Command) bool {
 	request := command.Request
 	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
-		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetStatus().Membership.Voters)))
+		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetBriefStatus().Membership.Voters)))
 }
 
 // checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a

@@ -71,7 +71,7 @@ func (q *digestQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 		return
 	}
 	candidates = candidates.Subtract(expected).Subtract(q.requested)
-	suspects, down := s.downloader.classifyServers(q.servers)
+	suspects, down, _ := s.downloader.classifyServers(q.servers)
 	unhealthy := suspects.Union(down).Union(s.getAvoidedShares())
 	order := appendPreference(expected.ListIndexes(), s.code, s.downloader.zone, candidates.Subtract(unhealthy), unhealthy, down)
 	selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount)

@@ -77,7 +77,7 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 	if len(f.calls) != len(servers) {
 		f.calls, f.bodies = make([]transport.Call, len(servers)), make([][]byte, len(servers))
 	}
-	f.suspects, f.down = s.downloader.classifyServers(servers)
+	f.suspects, f.down, f.unconnected = s.downloader.classifyServers(servers)
 	f.suspects = f.suspects.Union(s.getAvoidedShares())
 	if !s.record.Descriptor.IsSigned {
 		f.digestSources = newDigestQuery(s, servers, ranges)
@@ -162,7 +162,7 @@ func (f *fetch) getOverdueTimeLocked(now time.Duration) time.Duration {
 	if f.getPending().IsEmpty() || f.needsRetry() {
 		return f.planTime + maxHedgeMargin
 	}
-	delay := getHedgeDelay(f.maxLatency, f.bodyLength, link, releaseTime != 0 || link.IsCongested())
+	delay := getHedgeDelay(f.getExpectedLatency(), f.bodyLength, link, releaseTime != 0 || link.IsCongested())
 	if f.isExhaustive || !f.hasHalfOfShares() || f.hedgeCount >= exhaustiveHedgeCount {
 		delay += maxHedgeMargin
 	}

@@ -13,6 +13,8 @@ const (
 	// exhaustiveHedgeCount is the hedge that requests all remaining shares. Otherwise a fetch that lacks one share
 	// would wait for each paused server in turn.
 	exhaustiveHedgeCount = 3
+	// dialedCallRoundTrips counts TCP's handshake, that of TLS, and the call.
+	dialedCallRoundTrips = 3
 )
 
 // fetchPlan decides which shares a fetch requests, and when it ends. It does no I/O.
@@ -24,6 +26,8 @@ type fetchPlan struct {
 	// usesSpares requests spare shares with the first ones.
 	usesSpares     bool
 	suspects, down mrlrc.ShareSet
+	// unconnected holds the shares whose server had no connection at the start.
+	unconnected mrlrc.ShareSet
 
 	requested, received, failed mrlrc.ShareSet
 	// retryable holds the failed shares that another request may get.
@@ -46,6 +50,16 @@ func (p *fetchPlan) hasRank(shares mrlrc.ShareSet) bool {
 
 // hasHalfOfShares reports whether enough shares have arrived to show that the client's own link works.
 func (p *fetchPlan) hasHalfOfShares() bool { return 2*p.received.Count() >= p.code.GetDimension() }
+
+// getExpectedLatency returns the latency of the slowest outstanding share, if no server is late. Until half of the dialed servers have answered,
+// maxLatency is only that of the open connections. A hedge then would dial further servers, and count the first ones as late.
+func (p *fetchPlan) getExpectedLatency() time.Duration {
+	dialed := p.unconnected.Intersect(p.requested).Subtract(p.failed).Subtract(p.down)
+	if 2*dialed.Intersect(p.received).Count() < dialed.Count() {
+		return dialedCallRoundTrips * p.maxLatency
+	}
+	return p.maxLatency
+}
 
 func (p *fetchPlan) isComplete(isOverdue bool) bool {
 	return p.hasRank(p.received) && (!p.isExhaustive || isOverdue || p.getPending().IsEmpty())

@@ -18,11 +18,14 @@ const (
 	suspectLatencyFactor = 4
 )
 
-// classifyServers returns the share indexes that a read should avoid, and those that are probably down.
-func (d *Downloader) classifyServers(servers []topology.ServerID) (suspects, down mrlrc.ShareSet) {
+// classifyServers returns the share indexes that a read should avoid, those that are probably down, and those that need a dial.
+func (d *Downloader) classifyServers(servers []topology.ServerID) (suspects, down, unconnected mrlrc.ShareSet) {
 	now, clusterMap, lateDelay := wait.GetMonotonicTime(), d.catalog.GetCachedMap(), d.Window.GetEstimate().GetLateDelay()
 	for index, server := range servers {
 		load := d.GetLoad(server)
+		if !load.IsConnected {
+			unconnected.Add(index)
+		}
 		switch {
 		case transfer.IsUnresponsive(load, transfer.FrozenTimeout+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
 			down.Add(index)
@@ -30,7 +33,7 @@ func (d *Downloader) classifyServers(servers []topology.ServerID) (suspects, dow
 			suspects.Add(index)
 		}
 	}
-	return suspects, down
+	return suspects, down, unconnected
 }
 
 func getSuspectDelay(load transport.Load, lateDelay time.Duration) time.Duration {
