@@ -201,12 +201,15 @@ func (c *Client) StartDial(server topology.ServerID, priority Priority) {
 	_ = c.useConnection(server, priority, func(*clientConnection) error { return nil })
 }
 
-// StartDialUnlessBusy is StartDial ahead of need. It does nothing while recent transit times show a slow or congested link.
+// StartDialUnlessBusy is StartDial ahead of need. It does nothing while IsBusy.
 func (c *Client) StartDialUnlessBusy(server topology.ServerID) {
-	if c.getPeakTransit() == 0 {
+	if !c.IsBusy() {
 		c.StartDial(server, Bulk)
 	}
 }
+
+// IsBusy reports whether recent transit times show a slow or congested link.
+func (c *Client) IsBusy() bool { return c.getPeakTransit() != 0 }
 
 // useConnection calls use with the connection to server, under the remote's mutex.
 func (c *Client) useConnection(server topology.ServerID, priority Priority, use func(*clientConnection) error) error {

@@ -55,6 +55,7 @@ func TestRoundTripsAndConnectionsOfNewClients(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
 		cluster.WaitUntilHealthy()
+		time.Sleep(2 * time.Second) // Every voter serves by then.
 		data := clienttest.GenerateData("small", 20_000)
 		// commitRoundTrips is what a commit takes between the voters.
 		checkClients := func(options clustertest.LabOptions, commitRoundTrips int) {
@@ -82,6 +83,7 @@ func TestWrongPlacementHintsAreReplaced(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
 		cluster.WaitUntilHealthy()
+		time.Sleep(2 * time.Second) // Every voter serves by then.
 		data, lab := clienttest.GenerateData("small", 20_000), cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2}})
 		clienttest.PutData(t, clienttest.Open(t, cluster, coset.Options{}), "key", data)
 		path := filepath.Join(filepath.Dir(lab.ConfigPath), config.SignedConfigFileName+".placements")

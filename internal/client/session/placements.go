@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -19,6 +20,8 @@ const (
 	placementsFileSuffix = ".placements"
 	// redialInterval is well below the idle timeout of a connection.
 	redialInterval = time.Minute
+	// A placement that has frequentUseCount calls of DialPlacement within redialInterval is dialed whole, so that a hedge needs no dial.
+	frequentUseCount = 6
 )
 
 // placementHints lets a client connect to the servers of a key before the catalog has answered.
@@ -27,13 +30,15 @@ type placementHints struct {
 
 	mutex sync.Mutex
 	// stored is nil until a guess has needed it.
-	stored    []topology.Placement
-	dialTimes map[dialedShares]time.Duration
+	stored []topology.Placement
+	uses   map[topology.PlacementID]placementUse
 }
 
-type dialedShares struct {
-	placement topology.PlacementID
-	shares    mrlrc.ShareSet
+// placementUse describes the calls of DialPlacement since startTime.
+type placementUse struct {
+	startTime time.Duration
+	count     int
+	dialed    mrlrc.ShareSet
 }
 
 // GuessPlacement returns the placement that a write of key prefers, or nil. It contacts no server.
@@ -71,27 +76,35 @@ func (s *Session) storePlacements() {
 	}
 }
 
-// DialPlacement starts to connect to the servers that hold shares of placement, which may be nil or invalid.
+// DialPlacement starts to connect to the servers that hold shares of placement, which may be nil or invalid. On a busy link
+// it dials only a placement in frequent use.
 func (s *Session) DialPlacement(placement *topology.Placement, shares mrlrc.ShareSet) {
 	config, clusterMap := s.Credentials.GetConfig(), s.Catalog.GetCachedMap()
-	if placement == nil || placement.Validate(config) != nil || !s.hints.recordDial(dialedShares{placement.ID, shares}) {
+	if placement == nil || placement.Validate(config) != nil {
 		return
 	}
-	for index := range shares.All() {
+	if s.Transport.IsBusy() {
+		shares = mrlrc.ShareSet{}
+	}
+	for index := range s.hints.recordUse(placement.ID, shares, config.Shape.GetAllShares()).All() {
 		if server := placement.GetServer(config, index); clusterMap == nil || clusterMap.GetServer(server).Up {
-			s.Transport.StartDialUnlessBusy(server)
+			s.Transport.StartDial(server, transport.Bulk)
 		}
 	}
 }
 
-// recordDial returns true at most once per redialInterval for equal arguments.
-func (h *placementHints) recordDial(dialed dialedShares) bool {
+// recordUse returns the shares to dial, each at most once per redialInterval.
+func (h *placementHints) recordUse(placement topology.PlacementID, shares, allShares mrlrc.ShareSet) mrlrc.ShareSet {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	now := wait.GetMonotonicTime()
-	if lastTime, exists := h.dialTimes[dialed]; exists && now-lastTime < redialInterval {
-		return false
+	use, now := h.uses[placement], wait.GetMonotonicTime()
+	if use.count == 0 || now-use.startTime >= redialInterval {
+		use = placementUse{startTime: now}
 	}
-	h.dialTimes[dialed] = now
-	return true
+	if use.count++; use.count >= frequentUseCount {
+		shares = allShares
+	}
+	shares, use.dialed = shares.Subtract(use.dialed), use.dialed.Union(shares)
+	h.uses[placement] = use
+	return shares
 }

@@ -35,7 +35,7 @@ func Open(client config.Client) (*Session, error) {
 	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
 	return &Session{
 		Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClientInZone(connections, credentials, client.Zone),
-		hints: placementHints{path: client.SignedConfigFile + placementsFileSuffix, dialTimes: map[dialedShares]time.Duration{}},
+		hints: placementHints{path: client.SignedConfigFile + placementsFileSuffix, uses: map[topology.PlacementID]placementUse{}},
 	}, nil
 }
 
