@@ -58,30 +58,40 @@ func (c *restartCheck) hasIntactRecord(share *expectedShare, inlineData []byte) 
 	return false
 }
 
-// hasIntactFile reports whether a file of kind holds data undamaged, and whether its trailer is undamaged too.
-func (c *restartCheck) hasIntactFile(kind string, data []byte) (hasData, hasTrailer bool) {
+// hasIntactFile reports whether a file of kind holds data undamaged, and whether its label is undamaged too.
+func (c *restartCheck) hasIntactFile(kind string, share *expectedShare, data []byte) (hasData, hasLabel bool) {
+	start := int(getFileShareOffset(share.descriptor.IsExtent))
 	for name, file := range c.undamaged {
-		if getFileKind(name) == kind && bytes.HasPrefix(file.contents, data) && c.isRangeIntact(name, 0, len(data)) {
-			hasData, hasTrailer = true, hasTrailer || len(file.contents) > len(data) && c.isRangeIntact(name, 0, len(file.contents))
+		if getFileKind(name) != kind || len(file.contents) < start || !bytes.HasPrefix(file.contents[start:], data) || !c.isRangeIntact(name, start, start+len(data)) {
+			continue
+		}
+		if hasData = true; share.descriptor.IsExtent {
+			hasLabel = hasLabel || c.isRangeIntact(name, 0, bytes.Index(file.contents, share.descriptor.Nonce[:])+32)
+		} else {
+			hasLabel = hasLabel || len(file.contents) > len(data) && c.isRangeIntact(name, 0, len(file.contents))
 		}
 	}
-	return hasData, hasTrailer
+	return hasData, hasLabel
 }
 
 // isIntact reports whether the own bytes of each contents that share may have are undamaged. It does not use the store's parser.
 func (c *restartCheck) isIntact(share *expectedShare) bool {
 	unharmed := restartCheck{undamaged: c.undamaged, damaged: c.undamaged}
-	return !slices.ContainsFunc(share.variants[len(share.variants)-share.currentCount:], func(data []byte) bool {
+	current := share.variants[len(share.variants)-share.currentCount:]
+	if share.descriptor.IsExtent {
+		current = [][]byte{share.data}
+	}
+	return !slices.ContainsFunc(current, func(data []byte) bool {
 		return c.countIntactForms(share, data) < unharmed.countIntactForms(share, data)
 	})
 }
 
 func (c *restartCheck) countIntactForms(share *expectedShare, data []byte) (count int) {
-	hasData, hasTrailer := c.hasIntactFile("share", data)
-	if hasTrailer || hasData && c.hasIntactRecord(share, nil) || c.hasIntactRecord(share, data) {
+	hasData, hasLabel := c.hasIntactFile("share", share, data)
+	if hasLabel || hasData && c.hasIntactRecord(share, nil) || c.hasIntactRecord(share, data) {
 		count++
 	}
-	if _, hasTrailer := c.hasIntactFile("quarantine", data); hasTrailer {
+	if _, hasLabel := c.hasIntactFile("quarantine", share, data); hasLabel {
 		count++
 	}
 	return count
@@ -121,6 +131,11 @@ func (c *restartCheck) checkShares() error {
 		isIntact, variants := c.isIntact(&share), share.variants
 		if isIntact && share.state == stateStored {
 			variants = variants[len(variants)-share.currentCount:]
+		}
+		if share.descriptor.IsExtent && len(data) <= len(variants[0]) {
+			if variants = [][]byte{variants[0][:len(data)]}; err == nil && isIntact && share.state == stateStored && len(data) < len(share.data) {
+				return fmt.Errorf("the intact share %.8s has %d of its %d acknowledged bytes", id, len(data), len(share.data))
+			}
 		}
 		switch {
 		case err == nil && !slices.ContainsFunc(variants, func(variant []byte) bool { return bytes.Equal(variant, data) }):

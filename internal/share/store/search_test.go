@@ -44,6 +44,8 @@ type searchScenario func(testing.TB) (snapshot, expectations, []workloadStep)
 func listScenarios() []searchScenario {
 	scenarios := []searchScenario{func(testing.TB) (snapshot, expectations, []workloadStep) {
 		return nil, expectations{}, listWorkloadSteps()
+	}, func(testing.TB) (snapshot, expectations, []workloadStep) {
+		return nil, expectations{}, listExtentSteps()
 	}}
 	for version := oldestFormatVersion; version <= previousFormatVersion; version++ {
 		scenarios = append(scenarios, func(test testing.TB) (snapshot, expectations, []workloadStep) { return loadFixture(test, version) })

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -116,6 +117,22 @@ func (w *searchWorkload) writeShares(mode RepairMode, shares ...testShare) {
 	}
 }
 
+// appendRows expects the acknowledged rows as the share's data, and all of them as its only variant.
+func (w *searchWorkload) appendRows(share testShare, first, end int64, isLast bool) {
+	w.updateShare(share.id, func(expected *expectedShare) {
+		if expected.variants == nil {
+			expected.testShare, expected.variants, expected.currentCount = share.getPrefix(end), [][]byte{share.data}, 1
+		}
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel() // After an injected error, a sync must not wait for the earlier rows.
+	request := AppendRequest{Descriptor: &share.descriptor, NeedsSync: true, IsLast: isLast}
+	request.Offset, request.Data = share.getRows(first, end)
+	if _, err := w.store.Append(ctx, request); err == nil {
+		w.updateShare(share.id, func(expected *expectedShare) { expected.testShare, expected.state = share.getPrefix(end), stateStored })
+	}
+}
+
 func (w *searchWorkload) eraseShares(shares ...testShare) {
 	w.changeState(shares, stateDying, stateErased, func(ids []segment.ID) error { return w.store.Erase(Erasure{Dead: ids}) })
 }
@@ -177,6 +194,32 @@ func listWorkloadSteps() []workloadStep {
 			}
 		}},
 		seal, {"compaction", (*searchWorkload).compactLogs}, erase(3, 14, 15), seal,
+	}
+}
+
+// listExtentSteps leaves extents open, closed without a record, recorded, sealed and quarantined, and erases one in each of those states.
+func listExtentSteps() []workloadStep {
+	var shares []testShare
+	for seed := range 6 {
+		shares = append(shares, newExtentShare(seed, 9))
+	}
+	erase := func(index int) workloadStep {
+		return workloadStep{"deletion of an extent", func(w *searchWorkload) { w.eraseShares(shares[index]) }}
+	}
+	return []workloadStep{
+		{"append", func(w *searchWorkload) {
+			for index, share := range shares {
+				w.appendRows(share, 0, 3, false)
+				w.appendRows(share, 3, 9, index%2 == 1)
+			}
+		}},
+		erase(0), erase(1),
+		{"record of an extent", func(w *searchWorkload) { _, _ = w.store.recordClosedExtents(0), sealLogs(w.store) }},
+		erase(3),
+		{"quarantine of an extent", func(w *searchWorkload) {
+			w.changeState(shares[2:3], stateKept, stateKept, func(ids []segment.ID) error { return w.store.Quarantine(quarantine.Unknown, ids...) })
+		}},
+		{"start with extents", (*searchWorkload).restartStore}, erase(2),
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	// A read below minReadLength may be a region query, and is no evidence of a transfer unless it continues a recent read.
 	minReadLength   = 32 << 10
-	recentReadCount = 16
+	recentReadCount = 64
 	// A stream gets readahead from minStreamBytes on: windowFactor times what it has read, up to maxWindow. Each eviction of
 	// an unread window halves that limit, down to minWindow.
 	minStreamBytes       = 96 << 10
@@ -25,7 +25,7 @@ const (
 	reach = 2 << 20
 	// maxGap is read along, because a hard disk passes over it in half a seek.
 	maxGap         = 512 << 10
-	maxStreamCount = 4
+	maxStreamCount = 8
 	// A stream ends after streamTimeout without a read. The disk has finished a window after windowDuration.
 	streamTimeout  = 5 * time.Second
 	windowDuration = 250 * time.Millisecond
