@@ -52,7 +52,7 @@ type Options struct {
 	Logger *slog.Logger
 	// ConfigureCluster, if set, may change the configuration before it is signed.
 	ConfigureCluster func(*topology.Config)
-	// ConfigureServer, if set, is called before each start of a server, concurrently. It may wrap options.FS and options.Dial.
+	// ConfigureServer, if set, is called before each start of a server, and for a spare after its takeover, concurrently. It may wrap options.FS and options.Dial.
 	ConfigureServer func(id topology.ServerID, settings *config.Server, options *server.Options)
 }
 

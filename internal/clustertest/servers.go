@@ -116,9 +116,6 @@ func newDial(endpoint *memnet.Endpoint) func(context.Context, topology.ServerID,
 
 // runServer serves until ctx ends or the server fails.
 func (c *Cluster) runServer(ctx context.Context, id topology.ServerID, run *process, settings config.Server, options server.Options) error {
-	if c.options.ConfigureServer != nil && id.IsSpare() {
-		c.options.ConfigureServer(id, &settings, &options)
-	}
 	markStarted := sync.OnceValue(func() error { close(run.started); return nil })
 	var started *server.Server
 	settings, err := server.WaitForSlot(ctx, settings, options, markStarted)
@@ -126,7 +123,7 @@ func (c *Cluster) runServer(ctx context.Context, id topology.ServerID, run *proc
 		options.Listener, err = run.endpoint.Listen(serverPort)
 	}
 	if err == nil {
-		if c.options.ConfigureServer != nil && !id.IsSpare() {
+		if c.options.ConfigureServer != nil {
 			c.options.ConfigureServer(id, &settings, &options)
 		}
 		started, err = server.Start(settings, options)

@@ -54,6 +54,7 @@
 - [The restart gate and leaderless reads](restart-gate.md)
 - [Restoring the catalog](restore.md)
 - [A rolled-back group, earlier acknowledgements and diverged replicas](rolled-back-group.md)
+- [The fullest server decides every move](room-for-moves.md)
 - [The scrub reports, and a client decides](scrub-findings.md)
 - [The secrecy audit](secrecy-audit.md)
 - [The share format](share-format.md)

@@ -4,6 +4,7 @@
 - [The baseline](baseline.md)
 - [Measuring again after signed rows](benchmarks.md)
 - [Check of the catalog's lineage](catalog-lineage-check.md)
+- [A second check of the takeover by a spare](dead-servers-proof.md)
 - [Figures that left the manual](earlier-figures.md)
 - [The outcome of each documented exception and contradiction](exceptions-and-contradictions.md)
 - [The fault campaign](fault-campaign.md)
