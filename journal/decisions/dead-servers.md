@@ -75,7 +75,7 @@ On 10 groups of real processes, without the CA key, one server was killed every 
 | From a death to the change of the holder | 18 to 27 s, at a grace period of 20 s |
 | Reads and writes; failed; wrong | 6,938; 0; 0 |
 | Placements that moved; segments of a lower dimension | 0; 0 |
-| All files had 75 shares | 36 s after the last death |
+| All files had 75 shares | When the load ended, 36 s after the last death |
 | Three primaries were started again, and had their slots and shares | After 10 s |
 
 `TestTenDeathsHealWithoutAnOperator` repeats it in virtual time, and `TestSpares` in `test/audit` audits such a history.
