@@ -230,6 +230,7 @@ func TestUpgrade(t *testing.T) {
 	current.restartGroups("g00", "g01")
 	requireEarlyEndIsRefused(current, "--force", "release 0.4.0 runs on")
 	requireGatewayWorks("during the upgrade")
+	current.requireFailure("grant create genomes/A --to lab --actions read --expires 1h", "upgrade")
 	changeCatalogUnderBothLeaders(previous, current, "g02")
 	current.restartGroups("g02", "g03", "g04")
 	changeCatalog(current)
@@ -269,6 +270,16 @@ func TestUpgrade(t *testing.T) {
 	current.requireFailure("ls --config DIR/clients/withdrawn/client.toml genomes", "revoked")
 	current.requireFailure("get genomes/deleted -", "does not exist")
 	current.requireFailure("put - runs/medium", "write-once")
+
+	// A recipient reads what the previous release wrote, and that release's client is told why it cannot read what a recipient wrote.
+	current.requireSuccess("cluster enrol --dir DIR visitor --grants home:read")
+	for _, path := range []string{"genomes/parts", "genomes/unfinished", "genomes/degraded", "genomes/empty"} {
+		current.requireSuccess("grant create " + path + " --to visitor --actions read,write --expires 1h")
+		require.True(t, string(files[path]) == current.requireSuccess("get --config DIR/clients/visitor/client.toml "+path+" -"), path)
+	}
+	current.requireFailure("get --config DIR/clients/visitor/client.toml genomes/small -", "no read grant")
+	current.requireSuccess("put --config DIR/clients/visitor/client.toml - genomes/empty/result")
+	previous.requireFailure("get genomes/empty/result -", "upgrade this client")
 
 	// The old shares are repaired, scrubbed and rewritten.
 	current.requireSuccess("admin wait-healthy --timeout 5m", "dev kill --dir DIR g02 g03s01 g04s05", "dev wipe --dir DIR g02 g03s01 g04s05")

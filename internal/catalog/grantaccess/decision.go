@@ -36,6 +36,7 @@ type Decision struct {
 	Verifier *grant.Verifier
 	// Retention is that of the signed configuration.
 	Retention time.Duration
+	cache     grantCache
 }
 
 // findGrant returns the first of recipient's grants in bucket with one of scopes that is in force, has one of actions and passes
@@ -68,10 +69,6 @@ func listCoveringScopes(name string) iter.Seq[segment.Scope] {
 	return func(yield func(segment.Scope) bool) {
 		objectpath.ListCoveringPrefixes(name)(func(prefix string) bool { return yield(segment.ComputeScope(prefix)) })
 	}
-}
-
-func (d *Decision) findKeyGrant(recipient, bucket, key string, actions grant.Actions) (*grant.Evidence, error) {
-	return d.findGrant(recipient, bucket, actions, listCoveringScopes(key), nil)
 }
 
 func (d *Decision) checkKey(recipient, bucket, key string, actions grant.Actions) error {
@@ -176,7 +173,7 @@ func (d *Decision) ListGrants(peer *identity.Peer, request *catalog.ListGrantsRe
 		if _, err := d.GetBucketRecord(request.Bucket); err != nil {
 			return nil, err
 		}
-	} else if records = d.scanOwnGrants(peer.Name, request.Bucket, after); records == nil {
+	} else if records = d.scanOwnGrants(peer.Name, request.Bucket, after); records == nil || peer.Kind != identity.Client {
 		return nil, peer.RequireGrant(false, "admin", request.Bucket)
 	}
 	page := new(catalog.Page[catalog.GrantRecord])

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tinmoor/coset/internal/bootclock"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -33,6 +35,8 @@ type Voter struct {
 	ctx          context.Context
 	host         Host
 	checkServing func() error
+	machine      *state.Machine
+	cached       *lru.Cache[cacheKey, *cachedGrant]
 	credentials  *identity.Credentials
 	verifier     *grant.Verifier
 	// confirmedAt is a bootclock time before which every commit is in the local state, or nil.
@@ -42,11 +46,12 @@ type Voter struct {
 
 // NewVoter returns a Voter whose background work ends with ctx. checkServing fails while host must not answer.
 // Without a verifier, only the catalog's revocations apply.
-func NewVoter(ctx context.Context, host Host, checkServing func() error, credentials *identity.Credentials, verifier *grant.Verifier) *Voter {
+func NewVoter(ctx context.Context, host Host, machine *state.Machine, checkServing func() error, credentials *identity.Credentials, verifier *grant.Verifier) *Voter {
 	if verifier == nil {
 		verifier = grant.NewVerifier(credentials, func(string, grant.ID) bool { return false })
 	}
-	return &Voter{ctx: ctx, host: host, checkServing: checkServing, credentials: credentials, verifier: verifier}
+	cached, _ := lru.New[cacheKey, *cachedGrant](cacheSize) // Fails only for a size below 1.
+	return &Voter{ctx: ctx, host: host, machine: machine, cached: cached, checkServing: checkServing, credentials: credentials, verifier: verifier}
 }
 
 // NewDecision returns the Decision of view.
@@ -60,20 +65,27 @@ func (v *Voter) Check(ctx context.Context, check func(*Decision) error) error {
 	if err := v.checkServing(); err != nil {
 		return err
 	}
-	read := func(reader pebble.Reader) error {
-		_, err := queries.Read(reader, func(view *queries.View) (*struct{}, error) { return nil, check(v.NewDecision(view)) })
-		return err
+	newRead := func(cache grantCache) func(pebble.Reader) error {
+		return func(reader pebble.Reader) error {
+			_, err := queries.Read(reader, func(view *queries.View) (*struct{}, error) {
+				decision := v.NewDecision(view)
+				decision.cache = cache
+				return nil, check(decision)
+			})
+			return err
+		}
 	}
+	// The generation is read after the lease, so it includes every commit that the lease does.
 	if confirmedAt := v.confirmedAt.Load(); confirmedAt != nil {
 		age := bootclock.Now().Sub(*confirmedAt)
-		if age < grant.LeaseDuration && v.host.ReadLocal(read) == nil {
+		if age < grant.LeaseDuration && v.host.ReadLocal(newRead(grantCache{v.cached, v.machine.GetGrantGeneration()})) == nil {
 			if age >= grant.LeaseDuration/2 && v.isRenewing.CompareAndSwap(false, true) {
 				go v.renewLease()
 			}
 			return nil
 		}
 	}
-	return v.readLinearizable(ctx, read)
+	return v.readLinearizable(ctx, newRead(grantCache{}))
 }
 
 func (v *Voter) readLinearizable(ctx context.Context, read func(pebble.Reader) error) error {

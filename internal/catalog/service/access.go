@@ -83,7 +83,7 @@ func withGrants[Request, Value any](s *Service, handler func(context.Context, *i
 }
 
 func (s *Service) registerGrants() {
-	s.grants = grantaccess.NewVoter(s.ctx, s.host, s.checkServing, s.options.Credentials, s.options.Grants)
+	s.grants = grantaccess.NewVoter(s.ctx, s.host, s.machine, s.checkServing, s.options.Credentials, s.options.Grants)
 	registerHandler(s, catalog.EvidenceEndpoint, s.grants.HandleEvidence)
 	registerQuery(s, catalog.GrantsEndpoint, requireClient,
 		func(view *queries.View, peer *identity.Peer, request *catalog.ListGrantsRequest) (*catalog.Page[catalog.GrantRecord], error) {

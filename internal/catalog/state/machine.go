@@ -30,7 +30,8 @@ type Machine struct {
 
 	applied transaction.AppliedState
 
-	published atomic.Pointer[Summary]
+	published       atomic.Pointer[Summary]
+	grantGeneration atomic.Uint64
 	// nextPublication is closed by the next Publish. It is nil while nobody waits for that.
 	nextPublication atomic.Pointer[chan struct{}]
 }
@@ -48,6 +49,9 @@ type Summary struct {
 
 // GetSummary returns the summary of the applied state, or nil if the catalog is not initialized.
 func (m *Machine) GetSummary() *Summary { return m.published.Load() }
+
+// GetGrantGeneration returns a number that changes after the database's grants or their signers have.
+func (m *Machine) GetGrantGeneration() uint64 { return m.grantGeneration.Load() }
 
 // WatchState returns a channel that is closed when more commands have been applied.
 func (m *Machine) WatchState() <-chan struct{} {
@@ -75,6 +79,7 @@ func (m *Machine) loadState(reader pebble.Reader) error {
 	m.applied.Cluster, m.applied.Config, m.applied.SignedConfig, m.applied.Counters = nil, nil, nil, schema.Counters{}
 	m.applied.CachedCounters = queries.CounterCache{}
 	m.published.Store(nil)
+	m.applied.GrantGeneration++
 	view := &queries.View{Reader: reader}
 	cluster := new(schema.ClusterRecord)
 	if !view.LoadRecord(schema.ClusterKey, cluster) {
@@ -98,6 +103,7 @@ func (m *Machine) loadState(reader pebble.Reader) error {
 
 // Publish implements consensus.StateMachine.
 func (m *Machine) Publish() {
+	m.grantGeneration.Store(m.applied.GrantGeneration)
 	m.publishPosition()
 	if signal := m.nextPublication.Swap(nil); signal != nil {
 		close(*signal)

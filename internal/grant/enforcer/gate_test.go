@@ -169,7 +169,8 @@ func TestRevocationFileSurvivesDamage(t *testing.T) {
 	require.NoError(t, err)
 	contents[recordSize] ^= 1
 	require.NoError(t, vfsfile.Replace(files, set.path, contents[:len(contents)-1]))
-	require.NoError(t, reopen().Add(grant.Revocation{Bucket: "genomes", ID: grant.ID{4}, ExpiresAt: 4}))
+	// The later of two expiries counts.
+	require.NoError(t, reopen().Add(grant.Revocation{Bucket: "genomes", ID: grant.ID{4}}, grant.Revocation{Bucket: "genomes", ID: grant.ID{4}, ExpiresAt: 4}))
 	require.NoError(t, reopen().RemoveExpired(time.Unix(1, 0)))
 	set = reopen()
 	for index, expected := range []bool{false, false, true, false, true} {

@@ -49,7 +49,8 @@ type RevocationSet struct {
 
 	mutex       sync.RWMutex
 	revocations []grant.Revocation
-	byBucket    map[string]map[grant.ID]bool
+	// byBucket holds the latest expiry of each. A lying catalog may have stated an earlier one than the administrator.
+	byBucket map[string]map[grant.ID]int64
 	// generation changes when revocations loses an element.
 	generation uint64
 }
@@ -91,7 +92,7 @@ func encodeRecords(revocations []grant.Revocation) []byte {
 func (s *RevocationSet) replaceRevocations(revocations []grant.Revocation) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.revocations, s.byBucket, s.generation, s.needsRewrite = nil, map[string]map[grant.ID]bool{}, rand.Uint64(), true
+	s.revocations, s.byBucket, s.generation, s.needsRewrite = nil, map[string]map[grant.ID]int64{}, rand.Uint64(), true
 	for _, revocation := range revocations {
 		_ = s.insertLocked(revocation) // These were within the limits.
 	}
@@ -99,17 +100,17 @@ func (s *RevocationSet) replaceRevocations(revocations []grant.Revocation) {
 
 func (s *RevocationSet) insertLocked(revocation grant.Revocation) error {
 	ids := s.byBucket[revocation.Bucket]
-	switch {
-	case ids[revocation.ID]:
+	switch expiresAt, exists := ids[revocation.ID]; {
+	case exists && expiresAt >= revocation.ExpiresAt:
 		return nil
 	case len(ids) >= 2*grant.MaxBucketGrantCount || len(s.revocations) >= maxRevocationCount:
 		return errcode.New(errcode.Quota, "the server has %d revocations, %d of them for bucket %q, and takes no more until some expire",
 			len(s.revocations), len(ids), revocation.Bucket)
 	case ids == nil:
-		ids = map[grant.ID]bool{}
+		ids = map[grant.ID]int64{}
 		s.byBucket[revocation.Bucket] = ids
 	}
-	ids[revocation.ID], s.revocations = true, append(s.revocations, revocation)
+	ids[revocation.ID], s.revocations = revocation.ExpiresAt, append(s.revocations, revocation)
 	return nil
 }
 
@@ -117,7 +118,8 @@ func (s *RevocationSet) insertLocked(revocation grant.Revocation) error {
 func (s *RevocationSet) Contains(bucket string, id grant.ID) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.byBucket[bucket][id]
+	_, exists := s.byBucket[bucket][id]
+	return exists
 }
 
 // Add returns nil once revocations are synced. They take effect in this process even if the disk fails.

@@ -42,6 +42,7 @@ func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 	t.StoreRecord(schema.MakeGrantCountKey(created.Bucket), bucketCount+1)
 	t.StoreRecord(schema.MakeGrantKey(created.Bucket, id), &catalog.GrantRecord{Signed: request.Signed, Creator: t.Request.Caller, CreatedAt: t.Counters.Time})
 	t.StoreRecord(schema.MakeRecipientGrantKey(created), &request.Signed)
+	t.GrantGeneration++
 	t.ScheduleTask(t.Counters.Clock+lifetime+grant.ExpiryMargin, &schema.Task{Grant: new(created.GetRevocation())})
 	t.AppendAudit(catalog.AuditCreateGrant, created.Bucket, created.Prefix,
 		fmt.Sprintf("id=%s to=%s actions=%s expires_at=%s", id, created.Recipient, created.Actions, created.GetExpiry().Format(time.RFC3339)))
@@ -53,6 +54,7 @@ func (t *Rules) storeSigner(certificates [][]byte) identity.PublicKey {
 	signer, key, err := identity.ParseSigner(certificates)
 	if err == nil && signer.Serial > t.GetSigner(key).Serial {
 		t.StoreRecord(schema.MakeSignerKey(key), &schema.SignerRecord{Serial: signer.Serial, Certificates: certificates})
+		t.GrantGeneration++
 	}
 	return key
 }
@@ -92,6 +94,7 @@ func (t *Rules) revokeRecord(record *catalog.GrantRecord) {
 	t.StoreRecord(schema.MakeGrantKey(revoked.Bucket, revocation.ID), record)
 	t.StoreRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence), &revocation)
 	t.DeleteRecord(schema.MakeRecipientGrantKey(revoked))
+	t.GrantGeneration++
 	t.AppendAudit(catalog.AuditRevokeGrant, revoked.Bucket, revoked.Prefix, fmt.Sprintf("id=%s to=%s", revocation.ID, revoked.Recipient))
 }
 
@@ -102,6 +105,7 @@ func (t *Rules) ForgetGrant(expired *grant.Revocation) {
 		return
 	}
 	t.DeleteRecord(schema.MakeGrantKey(expired.Bucket, expired.ID))
+	t.GrantGeneration++
 	if record.RevocationSequence != 0 {
 		t.DeleteRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence))
 	} else {
@@ -118,6 +122,7 @@ func (t *Rules) ForgetGrant(expired *grant.Revocation) {
 func (t *Rules) SuspendGrants() {
 	if t.HasKeyWithPrefix(schema.MakeKey(schema.TableRecipientGrant)) {
 		t.StoreRecord(schema.RevocationSurveyKey, true)
+		t.GrantGeneration++
 	}
 }
 

@@ -33,7 +33,7 @@ func (v *View) ScanRecipientGrants(recipient, bucket string, scopes iter.Seq[seg
 			}
 			if scopes == nil {
 				scanPrefix(prefix)
-			} else if iterator.First() {
+			} else {
 				scopes(func(scope segment.Scope) bool { return scanPrefix(slices.Concat(prefix, scope[:])) })
 			}
 		})

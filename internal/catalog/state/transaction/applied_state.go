@@ -15,4 +15,6 @@ type AppliedState struct {
 	Counters        schema.Counters
 	CachedCounters  queries.CounterCache
 	HasClockReading bool
+	// GrantGeneration is not stored. It rises with every change of the grants or their signers, and with every load.
+	GrantGeneration uint64
 }
