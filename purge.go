@@ -39,6 +39,9 @@ type PurgeRecord struct {
 	// SegmentCounts holds, by key, the segments that the servers were asked about. They include those of an earlier purge
 	// that was not confirmed, and of versions that were overwritten or deleted within the cluster's retention.
 	SegmentCounts map[string]int
+	// Holders holds, by purged key, the other keys that are its copies, originals or new names, and so keep its bytes from being erased.
+	// Without the read grant, their names are empty.
+	Holders map[string][]string
 	// ServerCount counts the servers of the cluster, all of which are asked.
 	ServerCount int
 	// UnconfirmedServers holds, by server name, the reason why it has not confirmed.
@@ -76,6 +79,7 @@ type purge struct {
 //
 // It returns ErrNotFound if there was nothing to remove or to confirm. If a server has not confirmed within the timeout, it
 // returns the record and ErrUnavailable. That server erases its shares when it returns, and a repeated Purge confirms it.
+// While another key shares the bytes, it returns the record and ErrPrecondition; purge the record's Holders, and repeat it.
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
 	p.record.SegmentCounts, p.record.UnconfirmedServers = map[string]int{}, map[string]string{}
@@ -109,6 +113,8 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 			outcome, len(names), record.ServerCount, subject, strings.Join(names, " "), names[0], record.UnconfirmedServers[names[0]])
 	}
 	switch {
+	case len(record.Holders) > 0:
+		return *record, newSharedError(record.Holders)
 	case len(names) > 0 && hasMatch:
 		return *record, newUnconfirmedError("the keys are removed", "their shares")
 	case len(names) > 0:
@@ -123,6 +129,16 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 	default:
 		return *record, nil
 	}
+}
+
+func newSharedError(holders map[string][]string) error {
+	key := slices.Min(slices.Collect(maps.Keys(holders)))
+	holder := fmt.Sprintf("the key %q", holders[key][0])
+	if holders[key][0] == "" {
+		holder = "another key, which only the read grant can name,"
+	}
+	return errcode.New(errcode.Precondition, "the keys are removed, but the bytes of %q are not erased, because %s is a copy, the original or a new name of it; "+
+		"purge that too, and repeat this purge", key, holder)
 }
 
 // listSelections puts the prefix first, so that a client without its grant removes nothing.
@@ -146,6 +162,9 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 			}
 			for _, purged := range page.Segments {
 				keys[purged.Key] = true
+			}
+			for _, shared := range page.Shared {
+				keys[shared.Key] = true
 			}
 			// An empty page whose Next has no ID stands for a retention of format 1, which has no key.
 			if page.Next == nil || len(page.Segments) == 0 && page.Next.ID == (segment.ID{}) {
@@ -183,24 +202,48 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 // confirmSelection lists the purged segments until none is left, or until the end of a pass in which a server has failed.
 func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeRequest) error {
 	request := catalog.ListPurgedRequest{Purge: selection}
-	for progressTime := time.Now(); ; {
+	// shared and isPassEmpty describe the present pass over the selection.
+	var shared []catalog.SharedSegment
+	for progressTime, isPassEmpty := time.Now(), true; ; {
 		page, err := callCatalog(ctx, p.Client, p.cluster.Catalog.ListPurged, request)
+		if err != nil {
+			return err
+		}
+		shared = append(shared, page.Shared...)
+		// A page that ends at a segment which is not dead yet may be followed by new entries before its cursor.
+		isPassEmpty = isPassEmpty && len(page.Segments) == 0 && (page.Next == nil || len(page.Shared) >= catalog.MaxListLimit)
 		switch {
-		case err != nil:
 		case len(page.Segments) > 0:
 			err = p.confirmSegments(ctx, selection.Bucket, page.Segments)
 			progressTime = time.Now()
-		case page.Next == nil && request.Start == nil:
+		case page.Next == nil && isPassEmpty:
+			p.recordHolders(shared)
 			return nil
+		case isPassEmpty:
+			progressTime = time.Now()
 		case time.Since(progressTime) > p.engine.Timeout:
 			err = errcode.New(errcode.Unavailable, "the keys are removed, but the catalog has not released their segments; repeat the purge")
 		case page.Next != nil:
 			p.isConfirmationCurrent, err = false, wait.Sleep(ctx, purgePollInterval)
 		}
 		if err != nil || page.Next == nil && len(p.failures) > 0 {
+			p.recordHolders(shared)
 			return err
 		}
-		request.Start = page.Next
+		if request.Start = page.Next; page.Next == nil {
+			shared, isPassEmpty = nil, true
+		}
+	}
+}
+
+func (p *purge) recordHolders(segments []catalog.SharedSegment) {
+	for _, shared := range segments {
+		if p.record.Holders == nil {
+			p.record.Holders = map[string][]string{}
+		}
+		if holders := p.record.Holders[shared.Key]; !slices.Contains(holders, shared.Holder) {
+			p.record.Holders[shared.Key] = append(holders, shared.Holder)
+		}
 	}
 }
 

@@ -27,7 +27,7 @@ type RewriteOptions struct {
 
 // Rewrite encodes a version of key again, with new keys and randomness, and reports whether it did. The new version keeps
 // the contents, parts, metadata, modification time and position in the history, and counts for the same lab's quota. Its ID is new.
-// The old shares are erased after the cluster's retention, so an earlier backup of the catalog no longer covers the file.
+// The old shares are erased after the cluster's retention, unless a copy uses them, so an earlier backup of the catalog no longer covers the file.
 //
 // It needs the read and write grants, and in a write-once or versioned bucket the admin grant, because the old version
 // is not kept. It returns ErrPrecondition or ErrNotFound if the version is destroyed meanwhile. It returns ErrUnavailable while
@@ -54,26 +54,27 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 		defer object.Close()
 	}
 	if err = c.checkRewritable(ctx, bucket, key); err == nil {
-		info, err = c.rewriteObject(ctx, object, conditions)
+		info, err = c.encodeAgain(ctx, object, bucket, key, nil, conditions)
 	}
 	return info, err == nil, err
 }
 
-// rewriteObject signs what it reads, so it uses nothing that an unverified read has left in the cache.
-func (c *Client) rewriteObject(ctx context.Context, object *Object, conditions Conditions) (info ObjectInfo, err error) {
-	bucket, key := object.info.Bucket, object.info.Key
-	if object.version, err = object.version.Reopen(); err != nil {
+// encodeAgain stores the contents of source under key, with its own metadata if that is nil. It signs what it reads, so it uses nothing
+// that an unverified read has left in the cache.
+func (c *Client) encodeAgain(ctx context.Context, source *Object, bucket, key string, metadata Metadata, conditions Conditions) (info ObjectInfo, err error) {
+	// source keeps the version pinned.
+	object := &Object{PinnedVersion: &PinnedVersion{client: c, ctx: ctx, info: source.info, record: source.record}}
+	if object.version, err = source.version.Reopen(); err != nil {
 		return ObjectInfo{}, err
 	}
-	if object.parts, err = object.version.ListParts(ctx); err != nil {
-		return ObjectInfo{}, err
+	if object.parts, err = object.version.ListParts(ctx); err == nil && metadata == nil {
+		metadata, err = object.ReadMetadata(ctx)
 	}
-	metadata, err := object.ReadMetadata(ctx)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
 	if len(object.parts) > 0 {
-		return c.rewriteParts(ctx, object, metadata, conditions)
+		return c.rewriteParts(ctx, object, bucket, key, metadata, conditions)
 	}
 	err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
 		info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, SizeHint: object.info.Size})
@@ -114,8 +115,8 @@ func (o *Object) useRange(ctx context.Context, offset, length int64, use func(io
 }
 
 // rewriteParts keeps the parts as they are, because S3 checksums and requests by part number depend on them.
-func (c *Client) rewriteParts(ctx context.Context, object *Object, metadata Metadata, conditions Conditions) (ObjectInfo, error) {
-	upload, err := c.CreateUpload(ctx, object.info.Bucket, object.info.Key, metadata)
+func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key string, metadata Metadata, conditions Conditions) (ObjectInfo, error) {
+	upload, err := c.CreateUpload(ctx, bucket, key, metadata)
 	if err != nil {
 		return ObjectInfo{}, err
 	}

@@ -1,12 +1,19 @@
 package catalog
 
 import (
+	"cmp"
+
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
 func requireWriter(peer *identity.Peer, bucket string) error {
 	return peer.RequireGrant(peer.CanWrite(bucket), "write", bucket)
+}
+
+// RequireCopier returns errcode.ErrPermission unless peer may write the head of a copy, which can name any segment of bucket.
+func RequireCopier(peer *identity.Peer, bucket string) error {
+	return cmp.Or(requireWriter(peer, bucket), peer.RequireGrant(peer.CanRead(bucket), "read", bucket))
 }
 
 func requireBucketAdministrator(peer *identity.Peer, bucket string) error {
@@ -25,6 +32,9 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		if descriptor.Writer != peer.Name {
 			return errcode.New(errcode.Permission, "%s cannot register a segment of the writer %.80q", peer.GetSubject(), descriptor.Writer)
 		}
+		if descriptor.IsCopy {
+			return RequireCopier(peer, descriptor.Bucket)
+		}
 		return requireWriter(peer, descriptor.Bucket)
 	}
 	switch {
@@ -34,7 +44,9 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return m.Purge.Authorize(peer)
 	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
-	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil, m.AddNames != nil:
+	case m.AddNames != nil:
+		return RequireCopier(peer, m.AddNames.Bucket)
+	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil:
 		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket

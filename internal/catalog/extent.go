@@ -23,6 +23,10 @@ const (
 	MaxLookupSourceCount = 32
 	// MaxHintLength is the longest layout hint, in bytes.
 	MaxHintLength = 512
+	// MaxReferenceCount is the most versions, past ones included, that share the same sources.
+	MaxReferenceCount = 1000
+	// MaxFreePageBytes is the most bytes of a manifest's pages that a move adds without a charge.
+	MaxFreePageBytes = 1 << 20
 )
 
 // SourcesEndpoint returns the record of each segment, or a zero one for a segment that is dead or that the caller may not read.
@@ -103,6 +107,23 @@ type ManifestSummary struct {
 	Sources []SourceUse `cbor:"2,keyasint"`
 	// Hint is the layout hint. The catalog does not interpret it.
 	Hint []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Original names the current or kept version, in the copy's bucket, whose sources a copy shares. The commit fails with
+// errcode.InvalidPart if they cannot be shared, which in a bucket with prefix grants needs their name statements for the copy's key.
+type Original struct {
+	Key     string `cbor:"1,keyasint"`
+	Version Tag    `cbor:"2,keyasint"`
+	// IsMoved deletes Key in the same step. The commit fails with errcode.Precondition unless Version is current.
+	IsMoved bool `cbor:"3,keyasint,omitempty"`
+}
+
+// GetMovedKey returns the key that the mutation deletes besides the one that it writes.
+func (m *Mutation) GetMovedKey() (key string, isMove bool) {
+	if m.Commit == nil || m.Commit.Original == nil || !m.Commit.Original.IsMoved {
+		return "", false
+	}
+	return m.Commit.Original.Key, true
 }
 
 // VersionSources is the part of a lookup's answer that only a version with a manifest has.
@@ -186,6 +207,14 @@ func (r *CommitRequest) validate(config *topology.Config) error {
 			return newInvalidError("the last extension of a commit must be of the head's stream and writer")
 		}
 		if err := last.validate(config); err != nil {
+			return err
+		}
+	}
+	if original := r.Original; original != nil {
+		if r.Manifest == nil || r.LastExtension != nil || r.Condition.IsRewrite || original.IsMoved && original.Key == r.Key {
+			return newInvalidError("a copy needs a manifest, and is no stream, no rewrite and no move onto its own key")
+		}
+		if err := ValidateKey(original.Key); err != nil {
 			return err
 		}
 	}

@@ -61,6 +61,8 @@ type UnnamedRequest struct{ Bucket, Prefix, StartAfter string }
 type UnnamedVersion struct {
 	Key      string
 	Segments []SegmentRecord
+	// IsCopy means that Segments are bound to other keys, so that only the version's manifest opens them.
+	IsCopy bool `cbor:",omitempty"`
 }
 
 // UnnamedPage may be empty and truncated.
@@ -157,7 +159,7 @@ func (m *Mutation) ListGrantableKeys() (keys []string) {
 	}
 	segments := m.ListWrittenSegments()
 	for _, written := range segments {
-		if !written.Record.Descriptor.HasScope() {
+		if !written.Record.Descriptor.HasScope() || written.Record.Descriptor.IsCopy {
 			return nil
 		}
 	}
@@ -174,13 +176,13 @@ func (m *Mutation) MayUseGrant() bool {
 
 // NeedsGrantFormat reports whether the mutation has something of prefix grants that a voter of release 0.4.0 cannot decode.
 func (m *Mutation) NeedsGrantFormat() bool {
-	hasScope := m.ExtendRetention != nil && m.ExtendRetention.Head.Descriptor.HasScope()
+	hasScope := m.ExtendRetention != nil && m.ExtendRetention.Head.Descriptor.IsFromFormat5()
 	for _, written := range m.ListWrittenSegments() {
-		hasScope = hasScope || written.Record.Descriptor.HasScope()
+		hasScope = hasScope || written.Record.Descriptor.IsFromFormat5()
 	}
 	if m.Abandon != nil {
 		for _, descriptor := range m.Abandon.Descriptors {
-			hasScope = hasScope || descriptor.HasScope()
+			hasScope = hasScope || descriptor.IsFromFormat5()
 		}
 	}
 	return hasScope || m.CreateGrant != nil || m.RevokeGrant != nil || m.AddNames != nil

@@ -126,6 +126,8 @@ type CommitRequest struct {
 	Manifest *ManifestSummary `cbor:",omitempty"`
 	// LastExtension saves a stream one request. It is applied first, and stays in effect if only the head is stale.
 	LastExtension *ExtendUploadRequest `cbor:",omitempty"`
+	// Original is set if Head is a copy. Manifest then has the sources of that version, and the commit has no stream.
+	Original *Original `cbor:",omitempty"`
 }
 
 // DeleteTarget is one key of a DeleteRequest.

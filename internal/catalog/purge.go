@@ -51,12 +51,22 @@ type PurgedSegment struct {
 type ListPurgedRequest struct {
 	Purge PurgeRequest
 	Start *PurgedSegment
+	// AcceptsShared is always set. Without it, a page ends before a shared segment, as before any that is not dead yet.
+	AcceptsShared bool `cbor:",omitempty"`
+}
+
+// SharedSegment says that a segment of the purged Key cannot die, because a version of Holder uses it. Holder is empty for a caller who may
+// not read the bucket.
+type SharedSegment struct {
+	_           struct{} `cbor:",toarray"`
+	Key, Holder string
 }
 
 // PurgedPage is the last page if Next is nil.
 type PurgedPage struct {
 	Segments []PurgedSegment
 	Next     *PurgedSegment
+	Shared   []SharedSegment `cbor:",omitempty"`
 }
 
 // ConfirmErasureRequest states that no server stores a share of Segments.

@@ -20,6 +20,9 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	if err := m.checkScopes(); err != nil {
 		return err
 	}
+	if written := m.GetWrittenSegment(); written != nil && written.Record.Descriptor.IsCopy != (m.Commit != nil && m.Commit.Original != nil) {
+		return newInvalidError("exactly the head of a copy has the descriptor of one")
+	}
 	switch {
 	case m.Commit != nil:
 		return m.Commit.validate(config)

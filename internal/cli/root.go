@@ -34,6 +34,8 @@ func newRootCommand() *cobra.Command {
 		object.NewCheckMD5Command(flags),
 		object.NewListCommand(flags),
 		object.NewStatCommand(flags),
+		object.NewCopyCommand(flags),
+		object.NewMoveCommand(flags),
 		object.NewRemoveCommand(flags),
 		object.NewRewriteCommand(flags),
 		object.NewUndeleteCommand(flags),

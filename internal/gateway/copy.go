@@ -18,7 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
-// A copy is decoded and encoded again by the gateway: shares are bound to their key, and no server may decode them.
+// A CopyObject within a bucket shares the segments of its source if it can. Any other copy is decoded and encoded again by the gateway.
 
 type copyResult struct {
 	ETag         string
@@ -114,11 +114,6 @@ func (g *Gateway) copyObject(r *request) error {
 		return err
 	}
 	defer source.Close()
-	reader, err := source.NewRangeReader(r.Context(), 0, -1)
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
 	sourceMetadata, err := source.ReadMetadata(r.Context())
 	if err != nil {
 		return err
@@ -133,23 +128,53 @@ func (g *Gateway) copyObject(r *request) error {
 			return err
 		}
 	}
-	data := checksum.NewReader(reader, source.GetInfo().Size)
 	var replacedVersion coset.VersionID
 	if source.isDestination {
 		replacedVersion = source.GetInfo().Version
 	}
 	var info coset.ObjectInfo
+	value := s3metadata.FindChecksum(sourceMetadata)
 	err = r.runWithKeepAlive(func() (err error) {
-		info, err = g.storeObject(r, data, metadata, algorithm, replacedVersion)
+		// A new checksum needs the bytes, and so does the recognition of a repeated write to a write-once bucket.
+		if algorithm == value.Algorithm && (findMD5(metadata) != nil || source.GetInfo().Size > g.options.MD5SizeLimit) {
+			info, err = g.shareSource(r, source, metadata, sourceMetadata, replacedVersion)
+			if !errors.Is(err, coset.ErrNotShareable) && !errors.Is(err, coset.ErrWriteOnce) {
+				return err
+			}
+		}
+		reader, err := source.NewRangeReader(r.Context(), 0, source.GetInfo().Size)
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		data := checksum.NewReader(reader, source.GetInfo().Size)
+		if info, err = g.storeObject(r, data, metadata, algorithm, replacedVersion); err == nil {
+			value = data.GetValue(algorithm)
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	r.setVersionID(info)
-	return r.writeResult("CopyObjectResult", copyResult{
-		s3id.FormatETag(info.Version), formatTime(getLastModified(info)), s3metadata.FormatObjectChecksum(data.GetValue(algorithm)),
-	})
+	return r.writeResult("CopyObjectResult", copyResult{s3id.FormatETag(info.Version), formatTime(getLastModified(info)), s3metadata.FormatObjectChecksum(value)})
+}
+
+// shareSource stores a copy that has the parts and the checksum of its source, or returns coset.ErrNotShareable.
+func (g *Gateway) shareSource(r *request, source *copySource, metadata, sourceMetadata coset.Metadata, replacedVersion coset.VersionID) (coset.ObjectInfo, error) {
+	conditions, err := g.resolveObjectConditions(r, replacedVersion)
+	if err != nil {
+		return coset.ObjectInfo{}, err
+	}
+	options := coset.CopyOptions{Conditions: conditions.Conditions, Metadata: coset.Metadata{}, ShareOnly: true, StartedAt: r.startedAt}
+	maps.Copy(options.Metadata, metadata)
+	for name, value := range sourceMetadata {
+		if s3metadata.IsChecksumName(name) {
+			options.Metadata[name] = value
+		}
+	}
+	info, err := g.client.Copy(r.Context(), source.Object, r.bucket, r.key, options)
+	return info, conditions.convertError(err)
 }
 
 // getCopyMetadata applies x-amz-metadata-directive. A copy always keeps the MD5 and the file's mode, which S3 clients cannot send.

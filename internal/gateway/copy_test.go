@@ -1,7 +1,10 @@
 package gateway_test
 
 import (
+	"encoding/base64"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"net/http"
 	"strings"
 	"sync"
@@ -69,8 +72,12 @@ func checkCopiesOntoSource(f *fixture) {
 			f.sendRequest("PUT", "key", nil, "X-Amz-Copy-Source", f.bucket+"/"+source, "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "rclone/v1.60")
 		})
 		f.other.requireStatus(http.StatusOK, "HEAD", "key", nil)
-		f.other.putObject("key", []byte("bbbb"))
-		copier.Wait()
+		// A PUT that the copy overtakes is refused as late, and S3 clients repeat it.
+		status := f.other.sendRequest("PUT", "key", []byte("bbbb")).Status
+		if copier.Wait(); status != http.StatusOK {
+			require.Equal(f, http.StatusServiceUnavailable, status)
+			f.other.putObject("key", []byte("bbbb"))
+		}
 		f.requireContents("key", []byte("bbbb"))
 	}
 }
@@ -166,4 +173,20 @@ func checkUnpinnedPartCopiesOntoSource(f *fixture) {
 	upload = f.createUpload("key", "X-Amz-Meta-Mode", "33152")
 	f.other.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "key", "0-999"), f.other.copyPart(upload, 2, "key", "1000-1499")))
 	require.Equal(f, "33152", f.requireContents("key", contents).Header.Get("X-Amz-Meta-Mode"))
+}
+
+func checkCopySharesItsSource(f *fixture) {
+	data := generateBytes(1, 3<<20)
+	expected := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
+	f.putObject("source", data, "X-Amz-Meta-Sample", "17", "X-Amz-Checksum-Crc32", expected)
+	countSharers := func(key string) int {
+		record, _ := f.client.Purge(f.Context(), f.bucket, key, coset.PurgeOptions{})
+		return len(record.Holders[key])
+	}
+	f.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/source")
+	f.putObject("other-checksum", nil, "X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Checksum-Algorithm", "SHA256")
+	require.Equal(f, f.readSealedMetadata("source"), f.readSealedMetadata("copy"))
+	require.Equal(f, []int{0, 1}, []int{countSharers("other-checksum"), countSharers("source")})
+	f.other.requireContents("copy", data)
+	require.Equal(f, expected, f.requireStatus(http.StatusOK, "HEAD", "copy", nil, "X-Amz-Checksum-Mode", "ENABLED").Header.Get("x-amz-checksum-crc32"))
 }

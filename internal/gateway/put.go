@@ -42,6 +42,14 @@ func (g *Gateway) putObject(r *request) error {
 	return nil
 }
 
+// resolveObjectConditions is resolveWriteConditions for a PutObject or CopyObject, which has the contents of any replacedVersion.
+func (g *Gateway) resolveObjectConditions(r *request, replacedVersion coset.VersionID) (writeConditions, error) {
+	conditions, err := g.resolveWriteConditions(r, replacedVersion)
+	conditions.MayStartMove = replacedVersion != coset.VersionID{} && r.mayBeMoving()
+	r.addKeyHistory(&conditions.Conditions, replacedVersion)
+	return conditions, err
+}
+
 // storeObject writes data under the request's key and conditions. It adds the checksum of algorithm,
 // and the MD5 if data computes it, to metadata. Nothing is stored unless data ends with io.EOF.
 // replacedVersion is that of resolveWriteConditions.
@@ -49,8 +57,7 @@ func (g *Gateway) storeObject(
 	r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm, replacedVersion coset.VersionID,
 ) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
-	conditions, err := g.resolveWriteConditions(r, replacedVersion)
-	conditions.MayStartMove = replacedVersion != coset.VersionID{} && r.mayBeMoving()
+	conditions, err := g.resolveObjectConditions(r, replacedVersion)
 	mayBeWriteOnce, existing := true, (*coset.ObjectInfo)(nil)
 	if err == nil && (length < 0 || length >= earlyCheckSize) {
 		mayBeWriteOnce, existing, err = g.findTakenKey(r)
@@ -58,7 +65,6 @@ func (g *Gateway) storeObject(
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}
-	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
 	options := coset.PutOptions{Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length), StartedAt: r.startedAt}

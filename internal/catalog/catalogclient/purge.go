@@ -22,6 +22,7 @@ func (c *Client) Purge(ctx context.Context, request catalog.PurgeRequest) (*cata
 // A page ends before a segment that is not dead yet, so it may be empty and not the last. The parts of that
 // segment may be added to earlier pages. The last page waits for the bucket's segments that format 1 retired without their key.
 func (c *Client) ListPurged(ctx context.Context, request catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
+	request.AcceptsShared = true
 	return queryVoters(ctx, c, catalog.PurgedEndpoint, &request, findEqualValue)
 }
 

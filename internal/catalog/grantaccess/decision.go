@@ -23,7 +23,7 @@ import (
 // errNoGrant means that the lab has no grant that bears on the request. The caller then refuses it as for any other lab.
 var errNoGrant = errcode.New(errcode.Permission, "the lab has no grant for this access; ask the bucket's administrator for one")
 
-var errNoSegmentGrant = errcode.New(errcode.Permission, "no grant covers the segment; if release 0.4.0 has written the file, "+
+var errNoSegmentGrant = errcode.New(errcode.Permission, "no grant covers the segment; if the file is a copy or release 0.4.0 has written it, "+
 	"ask the bucket's administrator to repeat coset grant create")
 
 func isNoGrant(err error) bool {
@@ -106,22 +106,27 @@ func (d *Decision) IsNamed(name *grant.Name, bucket string) bool {
 
 // findSegmentGrant gives one refusal for all segments outside recipient's grants, so that it learns nothing of them.
 func (d *Decision) findSegmentGrant(recipient, bucket string, id segment.ID) (*grant.Evidence, error) {
-	record := d.FindSegment(id)
-	name, certificates := d.findName(d.FindName(id), bucket)
-	if record == nil || name == nil || record.Record.Descriptor.Bucket != bucket {
-		return nil, errNoSegmentGrant
+	record, refusal := d.FindSegment(id), errNoSegmentGrant
+	if record == nil || record.Record.Descriptor.Bucket != bucket {
+		return nil, refusal
 	}
-	evidence, err := d.findKeyGrant(recipient, bucket, name.Key, grant.Read)
-	if isNoGrant(err) {
-		return nil, errNoSegmentGrant
-	} else if err != nil {
-		return nil, err
+	for _, stored := range d.ScanNames(id) {
+		name, certificates := d.findName(stored, bucket)
+		if name == nil {
+			continue
+		}
+		switch evidence, err := d.findKeyGrant(recipient, bucket, name.Key, grant.Read); {
+		case isNoGrant(err):
+		case err != nil:
+			refusal = err
+		case !d.IsInUse(id, &record.Record, name.Key, d.Retention):
+			refusal = errcode.New(errcode.Permission, "a grant covers only current versions")
+		default:
+			evidence.Name, evidence.NameCertificates = name, certificates
+			return evidence, nil
+		}
 	}
-	if !d.IsInUse(id, &record.Record, name.Key, d.Retention) {
-		return nil, errcode.New(errcode.Permission, "a grant covers only current versions")
-	}
-	evidence.Name, evidence.NameCertificates = name, certificates
-	return evidence, nil
+	return nil, refusal
 }
 
 // FindEvidence answers catalog.EvidenceEndpoint.

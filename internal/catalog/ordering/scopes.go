@@ -40,6 +40,9 @@ func listAccesses(mutation *catalog.Mutation) []access {
 	target := mutation.DescribeAccess()
 	bucket, key := scope{bucket: target.Bucket}, scope{bucket: target.Bucket, key: target.Key}
 	accesses := []access{bucket.makeSharedAccess()}
+	if movedKey, isMove := mutation.GetMovedKey(); isMove {
+		accesses = append(accesses, scope{bucket: target.Bucket, key: movedKey}.makeExclusiveAccess())
+	}
 	switch {
 	case !mutation.NeedsTicket():
 		return nil

@@ -45,7 +45,8 @@ type deleteMarkBroadcast struct {
 
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
 func (s *Service) markDelete(mutation *catalog.Mutation, result *commands.Result) error {
-	summary, isDelete := s.machine.GetSummary(), mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil
+	_, isMove := mutation.GetMovedKey()
+	summary, isDelete := s.machine.GetSummary(), isMove || mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil
 	isRemoval, bucket := isDelete || mutation.DeleteBucket != nil, mutation.DescribeAccess().Bucket
 	// An overwrite counts, because the delete of its version would leave only a mark with sequence 0.
 	changesBackup := (isRemoval || mutation.Commit != nil || mutation.CompleteUpload != nil) && !result.KeepsBackedUpVersions

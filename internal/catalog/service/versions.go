@@ -27,7 +27,13 @@ func (s *Service) registerVersionQueries() {
 			return cmp.Or(purge.Validate(), purge.Authorize(peer))
 		},
 		func(view *queries.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
-			return view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
+			page, err := view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
+			if err == nil && !peer.CanRead(request.Purge.Bucket) {
+				for index := range page.Shared {
+					page.Shared[index].Holder = ""
+				}
+			}
+			return page, err
 		})
 	registerQuery(s, catalog.CORSEndpoint,
 		func(peer *identity.Peer, request *catalog.BucketReference) error {

@@ -36,6 +36,8 @@ type purgeDocument struct {
 	QuarantinedShareCount        int                    `json:"quarantined_share_count"`
 	FailedUploadRetentionSeconds int64                  `json:"failed_upload_retention_seconds"`
 	RestorePoint                 time.Time              `json:"disks_incomplete_since_restore_to,omitzero"`
+	// Holders holds, by purged key, the keys that still share its bytes.
+	Holders map[string][]string `json:"holders,omitempty"`
 }
 
 type unerasedDiskDocument struct {
@@ -46,14 +48,14 @@ type unerasedDiskDocument struct {
 
 func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 	record, err := r.client.Purge(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
-	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts) == 0 {
+	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders) == 0 {
 		return err
 	}
 	retention := r.client.GetFailedUploadRetention()
 	document := purgeDocument{
 		time.Now().UTC(), path.Bucket, path.Key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
-		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint,
+		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint, record.Holders,
 	}
 	for _, disk := range record.UnerasedDisks {
 		document.UnerasedDisks = append(document.UnerasedDisks, unerasedDiskDocument(disk))
@@ -69,6 +71,12 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 	}
 	for _, server := range slices.Sorted(maps.Keys(record.UnconfirmedServers)) {
 		fmt.Fprintf(output, "unconfirmed: %s: %s\n", server, objectpath.QuoteKey(record.UnconfirmedServers[server]))
+	}
+	for _, key := range slices.Sorted(maps.Keys(record.Holders)) {
+		for _, holder := range record.Holders[key] {
+			fmt.Fprintf(output, "not erased: the bytes of %s, which %s shares\n", objectpath.Path{Bucket: path.Bucket, Key: key},
+				objectpath.Path{Bucket: path.Bucket, Key: cmp.Or(holder, "...")})
+		}
 	}
 	for _, disk := range record.UnerasedDisks {
 		origin := "left before the upgrade"

@@ -81,7 +81,8 @@ func (v *Version) readManifestPages(ctx context.Context, root *manifest.Root, ra
 		if err != nil {
 			return nil, err
 		}
-		if slices.ContainsFunc(pieces, func(piece manifest.Piece) bool { return piece.Source.BindingDigest != nil }) {
+		// Servers store the head of a copy only for a writer who may read every key.
+		if !v.head.record.Descriptor.IsCopy && slices.ContainsFunc(pieces, func(piece manifest.Piece) bool { return piece.Source.BindingDigest != nil }) {
 			return nil, errcode.New(errcode.Corrupt, "the manifest has a source of another key, but its head is no copy")
 		}
 		pages[index] = pieces

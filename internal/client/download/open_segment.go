@@ -49,10 +49,15 @@ type openSegment struct {
 	decoder atomic.Pointer[segment.Decoder]
 }
 
+// anyKey is no valid key. It stands for that of a copy's source, whose scope the copier has checked.
+const anyKey = ""
+
 // newSource verifies what can be verified of a catalog record before any share is read.
 func (d *Downloader) newSource(record *catalog.SegmentRecord, id segment.ID, bucket, key string) (*source, error) {
-	if err := record.Descriptor.CheckScope(key); err != nil {
-		return nil, err
+	if key != anyKey {
+		if err := record.Descriptor.CheckScope(key); err != nil {
+			return nil, err
+		}
 	}
 	if record.Descriptor.Bucket != bucket {
 		return nil, errcode.New(errcode.Corrupt, "the catalog returned a segment of bucket %q for bucket %q", record.Descriptor.Bucket, bucket)

@@ -33,7 +33,11 @@ func (v *Version) addSourceLocked(record *catalog.SegmentRecord, id segment.ID) 
 	if known := v.sources[id]; known != nil {
 		return known, nil
 	}
-	added, err := v.downloader.newSource(record, id, v.head.record.Descriptor.Bucket, v.binding.Key)
+	key := v.binding.Key
+	if v.head.record.Descriptor.IsCopy {
+		key = anyKey
+	}
+	added, err := v.downloader.newSource(record, id, v.head.record.Descriptor.Bucket, key)
 	if err != nil {
 		return nil, err
 	}
@@ -128,11 +132,19 @@ func (v *Version) findOpenPiece(offset int64) *openSegment {
 }
 
 func (v *Version) openPieceLocked(piece *manifest.Piece) *openSegment {
+	return v.sources[piece.Source.ID].openPiece(piece, v.getBindingDigest(piece))
+}
+
+// getBindingDigest binds a source to the version's own key and upload, unless the version is a copy.
+func (v *Version) getBindingDigest(piece *manifest.Piece) segment.BindingDigest {
+	if piece.Source.BindingDigest != nil {
+		return *piece.Source.BindingDigest
+	}
 	binding := segment.Binding{Key: v.binding.Key, Upload: v.binding.Upload, PartNumber: piece.PartNumber, Role: segment.RolePart}
 	if piece.IsInExtent() {
 		binding.PartNumber, binding.Role = 0, segment.RoleExtent
 	}
-	return v.sources[piece.Source.ID].openPiece(piece, binding.ComputeDigest(piece.Source.ID))
+	return binding.ComputeDigest(piece.Source.ID)
 }
 
 // findMissingOffset returns the first offset from start on whose page is not loaded, or end if there is none before end.

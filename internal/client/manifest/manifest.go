@@ -27,6 +27,9 @@ type Piece struct {
 // IsInExtent reports whether the piece's source is an extent.
 func (p *Piece) IsInExtent() bool { return p.RowCount > 0 }
 
+// IsPlainVersion reports whether the piece is all of another version's head.
+func (p *Piece) IsPlainVersion() bool { return !p.IsInExtent() && p.PartNumber == 0 }
+
 // GetFileEnd returns the position in the version that follows the piece's data.
 func (p *Piece) GetFileEnd() int64 { return p.FileOffset + p.DataLength }
 

@@ -74,7 +74,7 @@ func (u *Uploader) newAttempt(target target, request *WriteRequest, deadline *wr
 	}
 	code, err := target.config.GetCode(target.dimension)
 	descriptor := segment.Descriptor{
-		Writer: u.credentials.GetSelf().Name, Bucket: request.Bucket, Scope: request.Scope,
+		Writer: u.credentials.GetSelf().Name, Bucket: request.Bucket, Scope: request.Scope, IsCopy: request.IsCopy,
 		Dimension: target.dimension, UploadEpoch: target.clusterMap.UploadEpoch,
 	}
 	return &attempt{

@@ -23,6 +23,8 @@ type WriteRequest struct {
 	// Scope is zero unless the client writes under a prefix grant.
 	Scope segment.Scope
 	Input io.Reader
+	// IsCopy is that of the segment's descriptor.
+	IsCopy bool
 	// SizeHint is the expected length of Input, or 0 if unknown.
 	SizeHint int64
 	// MinDimension, unless 0, makes the write wait while servers are down, instead of using a lower dimension.

@@ -39,9 +39,14 @@ type Descriptor struct {
 	IsSigned bool
 	// IsExtent selects share format 3, whose rows belong to pieces. It requires IsSigned.
 	IsExtent bool
+	// IsCopy marks the head of a copy, whose manifest may name segments of other keys. Its rows have format 2. It requires IsSigned.
+	IsCopy bool
 	// Scope requires IsSigned.
 	Scope Scope
 }
+
+// IsFromFormat5 reports whether release 0.4.0 cannot decode the descriptor.
+func (d Descriptor) IsFromFormat5() bool { return d.IsExtent || d.IsCopy || d.HasScope() }
 
 // ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
 func (d Descriptor) ComputeID() ID {
@@ -49,6 +54,8 @@ func (d Descriptor) ComputeID() ID {
 	switch {
 	case d.IsExtent:
 		label = "coset segment ID v3"
+	case d.IsCopy:
+		label = "coset copy ID v1"
 	case d.IsSigned:
 		label = "coset segment ID v2"
 	}

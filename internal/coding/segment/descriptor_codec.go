@@ -12,6 +12,7 @@ const (
 	scopedArrayHeader   = 0x80 + 7
 	signedFormat        = 2
 	extentFormat        = 3
+	copyFormat          = 4
 )
 
 // scopeHeader starts a byte string of the size of a Scope.
@@ -34,6 +35,9 @@ func (d Descriptor) MarshalCBOR() ([]byte, error) {
 	case d.IsExtent:
 		encoded[0] = signedArrayHeader
 		encoded = append(encoded, extentFormat)
+	case d.IsCopy:
+		encoded[0] = signedArrayHeader
+		encoded = append(encoded, copyFormat)
 	case d.IsSigned:
 		encoded[0] = signedArrayHeader
 		encoded = append(encoded, signedFormat)
@@ -55,10 +59,10 @@ func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
 		encoded = append([]byte{signedArrayHeader}, encoded[1:start]...)
 	}
 	isSigned := len(encoded) > 1 && encoded[0] == signedArrayHeader
-	isExtent := isSigned && encoded[len(encoded)-1] == extentFormat
+	var format byte
 	if isSigned {
-		if !isExtent && encoded[len(encoded)-1] != signedFormat {
-			return errcode.New(errcode.Invalid, "the descriptor's share format is not 1 to %d; upgrade this program", extentFormat)
+		if format = encoded[len(encoded)-1]; format < signedFormat || format > copyFormat {
+			return errcode.New(errcode.Invalid, "the descriptor's share format is not 1 to %d; upgrade this program", copyFormat)
 		}
 		encoded = append([]byte{unsignedArrayHeader}, encoded[1:len(encoded)-1]...)
 	}
@@ -66,6 +70,6 @@ func (d *Descriptor) UnmarshalCBOR(encoded []byte) error {
 	if err := codec.Unmarshal(encoded, &fields); err != nil {
 		return err
 	}
-	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned, isExtent, scope}
+	*d = Descriptor{fields.Writer, fields.Bucket, fields.Dimension, fields.UploadEpoch, fields.Nonce, isSigned, format == extentFormat, format == copyFormat, scope}
 	return nil
 }

@@ -41,6 +41,8 @@ func newTreeSalt(descriptor Descriptor) treeSalt {
 	label := "coset write token v1"
 	if descriptor.IsExtent {
 		label = "coset extent write token v1"
+	} else if descriptor.IsCopy {
+		label = "coset copy write token v1"
 	}
 	digest := sha256.Sum256(descriptor.appendFields(make([]byte, 0, 256), label))
 	return treeSalt(digest[:nodeSize])

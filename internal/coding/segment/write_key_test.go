@@ -64,6 +64,14 @@ func TestDescriptorEncoding(t *testing.T) {
 		require.Equal(t, expected, decoded)
 	}
 	signed[len(signed)-1] = 4
+	var head Descriptor
+	require.NoError(t, codec.Unmarshal(signed, &head))
+	require.True(t, head.IsCopy && head.IsSigned && !head.IsExtent)
+	require.Equal(t, signed, codec.Marshal(head))
+	plain := head
+	plain.IsCopy = false
+	require.NotEqual(t, plain.ComputeID(), head.ComputeID())
+	signed[len(signed)-1] = 5
 	require.ErrorContains(t, codec.Unmarshal(signed, new(Descriptor)), "upgrade")
 }
 

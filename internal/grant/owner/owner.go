@@ -42,8 +42,8 @@ func (o *Owner) runWithTimeout(ctx context.Context, call func(context.Context) e
 	return call(ctx)
 }
 
-// NameSegments signs a name statement for each segment below prefix that has none in force: those that release 0.4.0 wrote, and
-// those whose signer has lost its access. It first opens each under its key, so that the catalog cannot get another file's named.
+// NameSegments signs a name statement for each segment below prefix that has none in force: those that release 0.4.0 wrote, the
+// sources of copies, and those whose signer has lost its access. It first opens each under its key, so that the catalog cannot get another file's named.
 func (o *Owner) NameSegments(ctx context.Context, bucket, prefix string) error {
 	request := catalog.UnnamedRequest{Bucket: bucket, Prefix: prefix}
 	for page := (&catalog.UnnamedPage{IsTruncated: true}); page.IsTruncated; request.StartAfter = page.NextStartAfter {
@@ -62,11 +62,55 @@ func (o *Owner) NameSegments(ctx context.Context, bucket, prefix string) error {
 		if err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(names, catalog.MaxNameCount) {
-			if err := o.runWithTimeout(ctx, func(ctx context.Context) error { return o.Catalog.AddNames(ctx, bucket, batch) }); err != nil {
-				return err
-			}
+		if err := o.addNames(ctx, bucket, names); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (o *Owner) addNames(ctx context.Context, bucket string, names []catalog.SegmentName) error {
+	for batch := range slices.Chunk(names, catalog.MaxNameCount) {
+		if err := o.runWithTimeout(ctx, func(ctx context.Context) error { return o.Catalog.AddNames(ctx, bucket, batch) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// NameSources states that the segments with the bytes of version belong to key, which is that of version or of its copy.
+// It needs the bucket's read and write grants.
+func (o *Owner) NameSources(ctx context.Context, version *download.Version, bucket, key string) error {
+	ids, err := version.VerifySources(ctx)
+	if err != nil {
+		return err
+	}
+	names := make([]catalog.SegmentName, len(ids))
+	for index, id := range ids {
+		names[index] = o.signName(id, key)
+	}
+	return o.addNames(ctx, bucket, names)
+}
+
+func (o *Owner) signName(id segment.ID, key string) catalog.SegmentName {
+	return catalog.SegmentName{ID: id, Key: key, Signature: o.Credentials.SignMessage(segment.FormatNameStatement(id, key)).Value}
+}
+
+// nameCopy is NameSources for the current version of key. It skips one that has ended since the listing.
+func (o *Owner) nameCopy(ctx context.Context, bucket, key string) error {
+	var version *download.Version
+	err := o.runWithTimeout(ctx, func(ctx context.Context) error {
+		record, err := o.Catalog.Lookup(ctx, bucket, key)
+		if err == nil {
+			version, err = o.Downloader.OpenVersion(bucket, key, record)
+		}
+		return err
+	})
+	if err == nil {
+		err = o.NameSources(ctx, version, bucket, key)
+	}
+	if err != nil && !errors.Is(err, errcode.ErrNotFound) && !errors.Is(err, errcode.ErrVersionExpired) {
+		return fmt.Errorf("verify the sources of %s: %w", objectpath.Path{Bucket: bucket, Key: key}, err)
 	}
 	return nil
 }
@@ -77,6 +121,10 @@ func (o *Owner) signNames(ctx context.Context, bucket string, versions []catalog
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(openSegmentCount)
 	for _, version := range versions {
+		if version.IsCopy {
+			group.Go(func() error { return o.nameCopy(ctx, bucket, version.Key) })
+			continue
+		}
 		for _, record := range version.Segments {
 			if record.Descriptor.IsExtent {
 				continue
@@ -87,11 +135,10 @@ func (o *Owner) signNames(ctx context.Context, bucket string, versions []catalog
 				} else if err != nil {
 					return fmt.Errorf("verify that a segment belongs to %s: %w", objectpath.Path{Bucket: bucket, Key: version.Key}, err)
 				}
-				id := record.Descriptor.ComputeID()
-				signature := o.Credentials.SignMessage(segment.FormatNameStatement(id, version.Key))
+				name := o.signName(record.Descriptor.ComputeID(), version.Key)
 				mutex.Lock()
 				defer mutex.Unlock()
-				names = append(names, catalog.SegmentName{ID: id, Key: version.Key, Signature: signature.Value})
+				names = append(names, name)
 				return nil
 			})
 		}

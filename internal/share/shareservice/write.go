@@ -92,6 +92,11 @@ func (s *Service) admitWrite(ctx context.Context, request *transport.Request, mo
 	if err := s.authorizeRange(ctx, request.Peer, &write.Descriptor, write.Token, mode == store.WaitAsNeeded); err != nil {
 		return store.RangeWrite{}, err
 	}
+	if write.Descriptor.IsCopy {
+		if err := s.options.GetMap().RequireFormat5("a copy"); err != nil {
+			return store.RangeWrite{}, errcode.New(errcode.Unavailable, "%v", err)
+		}
+	}
 	if write.Descriptor.IsExtent {
 		return store.RangeWrite{}, errcode.New(errcode.Invalid, "the share of an extent takes appends only")
 	}
@@ -126,6 +131,11 @@ func (s *Service) authorizeRange(ctx context.Context, peer *identity.Peer, descr
 func authorizeWriter(peer *identity.Peer, descriptor *segment.Descriptor) error {
 	if err := catalog.ValidateBucketName(descriptor.Bucket); err != nil {
 		return err
+	}
+	if descriptor.IsCopy {
+		if err := catalog.RequireCopier(peer, descriptor.Bucket); err != nil {
+			return err
+		}
 	}
 	if descriptor.Writer != peer.Name || !peer.CanWrite(descriptor.Bucket) && (!descriptor.HasScope() || peer.Kind != identity.Client) {
 		return errcode.New(errcode.Permission, "%s may not write to bucket %s as %.80q", peer.GetSubject(), descriptor.Bucket, descriptor.Writer)

@@ -141,9 +141,14 @@ func (t *Rules) MergeRevocations(survey *commands.RevocationSurvey) {
 func (t *Rules) AddNames(request *catalog.AddNamesRequest) {
 	signerKey := t.storeSigner(request.Certificates)
 	for _, name := range request.Names {
-		record, previous := t.FindSegment(name.ID), t.FindName(name.ID)
-		if record != nil && record.Record.Descriptor.Bucket == request.Bucket && (previous == nil || previous.SignerKey != nil) {
-			t.StoreRecord(schema.MakeSegmentNameKey(name.ID), &grant.Name{Key: name.Key, Proof: name.Signature, SignerKey: &signerKey})
+		nameCount := 0
+		for range t.ScanNames(name.ID) {
+			nameCount++
+		}
+		key := schema.MakeSignedNameKey(name.ID, name.Key)
+		if record := t.FindSegment(name.ID); record != nil && record.Record.Descriptor.Bucket == request.Bucket &&
+			(nameCount <= catalog.MaxReferenceCount || t.LoadRecord(key, new(grant.Name))) {
+			t.StoreRecord(key, &grant.Name{Key: name.Key, Proof: name.Signature, SignerKey: &signerKey})
 		}
 	}
 }

@@ -147,8 +147,9 @@ func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, fro
 }
 
 func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, isPurged bool) {
-	if t.DeleteRecord(schema.MakeSegmentKey(id)); t.HasFormat5() {
-		t.DeleteRecord(schema.MakeSegmentNameKey(id))
+	t.DeleteRecord(schema.MakeSegmentKey(id))
+	for key := range t.ScanNames(id) {
+		t.DeleteRecord(key)
 	}
 	t.removeIndexEntry(record)
 	// A move that a restore has lost may have left shares in any group.

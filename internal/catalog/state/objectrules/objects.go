@@ -1,6 +1,8 @@
 package objectrules
 
 import (
+	"slices"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
@@ -10,7 +12,7 @@ import (
 // CommitVersion ends a stream also if it refuses it, unless the writer can repeat the commit with a new head or extent.
 func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
 	err := t.applyCommit(request)
-	if request.Manifest != nil && err != nil && !t.Result.IsProvisional && errcode.GetCode(err) != errcode.Stale {
+	if request.Manifest != nil && request.Original == nil && err != nil && !t.Result.IsProvisional && errcode.GetCode(err) != errcode.Stale {
 		if stream, findErr := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record)); findErr == nil {
 			t.discardStream(stream)
 		}
@@ -28,17 +30,21 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	object := schema.NewObjectRecord(head)
 	object.WriteDuration = request.WriteDuration
 	var stream *schema.UploadRecord
-	if request.Manifest != nil {
-		if stream, err = t.prepareStreamCommit(request, object); err != nil {
-			return err
-		}
+	var copied *preparedCopy
+	if request.Original != nil {
+		copied, err = t.prepareCopy(bucket, request, object)
+	} else if request.Manifest != nil {
+		stream, err = t.prepareStreamCommit(request, object)
+	}
+	if err != nil {
+		return err
 	}
 	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
-	var replacedCharges []schema.Charge
+	replacedCharges := copied.listReleasedCharges(bucket)
 	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
-		replacedCharges = previous.Charges
+		replacedCharges = slices.Concat(replacedCharges, previous.Charges)
 	}
 	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
 		return err
@@ -49,6 +55,8 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if stream != nil {
 		t.DeleteRecord(stream.MakeKey())
 		t.storeSources(stream, object, request.Manifest)
+	} else if copied != nil {
+		t.storeCopy(bucket, copied, object)
 	}
 	t.replaceObject(bucket, request.Key, previous, object, request.Condition)
 	return nil

@@ -14,7 +14,8 @@ import (
 
 // PurgeTables are the tables that refer to a key, in the order in which a purge visits them.
 var PurgeTables = []byte{
-	schema.TablePurged, schema.TableUpload, schema.TableStream, schema.TableHistory, schema.TableObject, schema.TableRetired, schema.TableCompletedUpload,
+	schema.TablePurged, schema.TableUpload, schema.TableStream, schema.TableHistory, schema.TableObject, schema.TableRetired, schema.TableFormerKey,
+	schema.TableCompletedUpload,
 }
 
 // purgeStep removes up to catalog.MaxDeleteCount records.
@@ -90,6 +91,13 @@ func (s *purgeStep) purgeTable(table byte) {
 			s.addPurgeMarker(s.bucket, retired.Key)
 			s.auditPurgeWithoutVersion(retired.Key, "retained", catalog.GetTag(schema.GetLastSegmentID(key)))
 			s.retireSegments(s.bucket.Name, retired.Key, schema.GetLastSegmentID(key), retired.PartList)
+		})
+	case schema.TableFormerKey:
+		purgeRecords(s, table, func(key []byte, former *schema.RetiredRecord) {
+			s.DeleteRecord(key)
+			s.addPurgeMarker(s.bucket, former.Key)
+			s.auditPurgeWithoutVersion(former.Key, "shared", catalog.GetTag(schema.GetLastSegmentID(key)))
+			s.storeSharedPurge(s.bucket.Name, former.Key, schema.GetLastSegmentID(key))
 		})
 	case schema.TableCompletedUpload:
 		purgeRecords(s, table, func(key []byte, _ *schema.UploadRecord) { s.DeleteRecord(key) })

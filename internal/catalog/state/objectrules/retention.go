@@ -48,21 +48,39 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 			t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, due.Bucket, due.Key, id), &schema.PurgedRecord{Key: due.Key, IsDead: true})
 		}
 	}
-	if record := t.FindSegment(due.Segment); record != nil {
+	record := t.FindSegment(due.Segment)
+	if record != nil {
 		if dueAt := min(record.ExtendedUntil, due.RetiredAt+catalog.MaxRetention); dueAt > t.Counters.Clock && !isPurged {
 			t.ScheduleTask(dueAt, due)
 			return budget
 		}
-		t.UnregisterSegment(due.Segment, record, isPurged)
-		if due.PartList != 0 {
+	}
+	lastSource, partList := t.FindLastSource(due.Segment, due.PartList), due.PartList
+	references := t.ListReferences(lastSource)
+	isShared, isErasureAwaited := queries.HasOtherUser(references, due.Segment), isPurged || t.hasSharedPurge(due.Bucket, lastSource, references)
+	// A plain version is itself the source of its copies.
+	keepsHead := isShared && lastSource == due.Segment
+	unregister := func(id segment.ID, record *schema.SegmentRecord) {
+		if t.UnregisterSegment(id, record, isErasureAwaited); id == lastSource {
+			t.removeReferences(due.Bucket, lastSource, references)
+		}
+	}
+	if record != nil && !keepsHead {
+		if unregister(due.Segment, record); due.PartList != 0 {
 			t.deletePages(due.Segment)
 		}
 	}
-	if due.PartList != 0 {
-		for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, due.PartList, 0) {
-			// The task of a stream names one of the list's extents.
+	if isShared {
+		t.endReference(due, lastSource, isPurged)
+		partList = 0
+	} else if len(references) > 0 {
+		partList = references[0].PartList
+	}
+	if partList != 0 {
+		for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, partList, 0) {
+			// The task of a stream or of a copied plain version names one of the list's segments.
 			if part.Appended == nil && part.ID != due.Segment {
-				t.UnregisterSegment(part.ID, t.RequireSegment(part.ID), isPurged)
+				unregister(part.ID, t.RequireSegment(part.ID))
 				markDead(part.ID)
 			}
 			t.DeleteRecord(key)
@@ -72,7 +90,10 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 		}
 	}
 	// The head is marked last, so that it keeps a purge waiting for the parts.
-	if markDead(due.Segment); due.Key != "" {
+	if !keepsHead {
+		markDead(due.Segment)
+	}
+	if due.Key != "" {
 		t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, due.Bucket, due.Key, due.Segment))
 	}
 	return budget

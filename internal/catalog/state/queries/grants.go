@@ -82,26 +82,35 @@ func (v *View) NeedsRevocationSurvey() bool {
 	return v.LoadRecord(schema.RevocationSurveyKey, new(bool))
 }
 
-// FindName returns nil for a segment without a name statement.
-func (v *View) FindName(id segment.ID) *grant.Name {
-	if name := new(grant.Name); v.LoadRecord(schema.MakeSegmentNameKey(id), name) {
-		return name
-	}
-	return nil
+// ScanNames yields the name statements of a segment, that of its writer first.
+func (v *View) ScanNames(id segment.ID) iter.Seq2[[]byte, *grant.Name] {
+	prefix := schema.MakeSegmentNameKey(id)
+	return ScanRecords[grant.Name](v, prefix, schema.MakePrefixEnd(prefix))
 }
 
-// IsInUse reports whether the segment id, which was written for key, belongs to its current version, or may belong to one that a
+// HasName reports whether the segment id has a statement for key that isInForce accepts.
+func (v *View) HasName(id segment.ID, key string, isInForce func(*grant.Name) bool) bool {
+	return slices.ContainsFunc([][]byte{schema.MakeSegmentNameKey(id), schema.MakeSignedNameKey(id, key)}, func(recordKey []byte) bool {
+		name := new(grant.Name)
+		return v.LoadRecord(recordKey, name) && name.Key == key && isInForce(name)
+	})
+}
+
+// IsInUse reports whether the segment id, which has a name statement for key, belongs to its current version, or may belong to one that a
 // read in progress has opened. Kept versions and unfinished uploads do not count otherwise.
 func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration) bool {
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
-	if object := v.FindObject(reference.Bucket, key); object != nil &&
-		(object.Head == id || record.Upload != catalog.UploadID{} && v.RequireSegment(object.Head).Record.Upload == record.Upload) {
-		return true
+	if object := v.FindObject(reference.Bucket, key); object != nil {
+		head := &v.RequireSegment(object.Head).Record
+		if object.Head == id || record.Upload != (catalog.UploadID{}) && head.Upload == record.Upload ||
+			head.Descriptor.IsCopy && slices.Contains(slices.Collect(v.ScanListedSegments(object.PartList)), id) {
+			return true
+		}
 	}
 	return v.HasRetiredVersion(reference) || v.hasRecentlyUsedKeptVersion(reference, retention)
 }
 
-// ListUnnamedSegments returns the segments of whole current versions for which isNamed is false. name is nil without a statement.
+// ListUnnamedSegments returns the segments of whole current versions that have no statement for their key which isNamed accepts.
 func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func(name *grant.Name) bool) *catalog.UnnamedPage {
 	page, scannedCount, size := new(catalog.UnnamedPage), 0, 0
 	prefix := schema.MakeObjectKey(request.Bucket, request.Prefix)
@@ -111,14 +120,11 @@ func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func
 			break
 		}
 		version, ids := catalog.UnnamedVersion{Key: schema.GetObjectName(request.Bucket, recordKey)}, []segment.ID{object.Head}
-		if object.PartList != 0 {
-			for _, part := range ScanAfter[schema.PartRecord](v, schema.TablePart, object.PartList, 0) {
-				ids = append(ids, part.ID)
-			}
-		}
+		ids = slices.AppendSeq(ids, v.ScanListedSegments(object.PartList))
 		for _, id := range ids {
-			if !isNamed(v.FindName(id)) {
+			if !v.HasName(id, version.Key, isNamed) {
 				version.Segments = append(version.Segments, v.RequireSegment(id).Record)
+				version.IsCopy = version.IsCopy || v.RequireSegment(object.Head).Record.Descriptor.IsCopy
 			}
 		}
 		if page.NextStartAfter, scannedCount = version.Key, scannedCount+len(ids); len(version.Segments) > 0 {

@@ -66,7 +66,7 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 	}
 	switch {
 	case mutation.Commit != nil:
-		return isConditional(mutation.Commit.Condition)
+		return isConditional(mutation.Commit.Condition) || mutation.Commit.Original != nil
 	case mutation.CompleteUpload != nil:
 		return isConditional(mutation.CompleteUpload.Condition) || v.IsRestoredUpload(&mutation.CompleteUpload.Upload)
 	case mutation.RegisterPart != nil:

@@ -67,11 +67,21 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 	lower, upper := GetPurgeRange(schema.TablePurged, &selection)
 	for key, record := range ScanRecords[schema.PurgedRecord](v, lower, upper) {
 		purged := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
-		if !record.IsDead || len(page.Segments) == catalog.MaxListLimit {
+		var holders []string
+		if !record.IsDead && request.AcceptsShared {
+			holders = v.listHolders(selection.Bucket, purged.ID)
+		}
+		if !record.IsDead && holders == nil || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit {
 			page.Next = &purged
 			break
 		}
-		page.Segments = append(page.Segments, purged)
+		if record.IsDead {
+			page.Segments = append(page.Segments, purged)
+		}
+		// A page with MaxListLimit long keys fits in a reply. The purge names the other holders once these are gone.
+		for _, holder := range holders[:min(len(holders), catalog.MaxListLimit-len(page.Shared))] {
+			page.Shared = append(page.Shared, catalog.SharedSegment{Key: record.Key, Holder: holder})
+		}
 	}
 	if page.Next == nil && len(page.Segments) == 0 && v.hasKeylessRetention(selection.Bucket) {
 		page.Next = &catalog.PurgedSegment{Key: selection.Key}

@@ -33,10 +33,15 @@ func (v *View) ListSupersededSegments() *catalog.SupersededSegments {
 		start = cursor
 	}
 	for _, scheduled := range ScanRecords[schema.Task](v, start, schema.MakePrefixEnd(schema.MakeKey(schema.TableQueue))) {
+		lastSource := v.FindLastSource(scheduled.Segment, scheduled.PartList)
+		isShared := HasOtherUser(v.ListReferences(lastSource), scheduled.Segment)
+		if isShared && lastSource == scheduled.Segment {
+			continue
+		}
 		if !addSegment(scheduled.Segment) {
 			break
 		}
-		if scheduled.Upload != nil {
+		if scheduled.Upload != nil || isShared {
 			continue
 		}
 		for id := range v.ScanListedSegments(scheduled.PartList) {

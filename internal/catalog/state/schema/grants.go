@@ -8,7 +8,7 @@ import (
 
 // The tables of prefix grants. They are empty before format 5.
 const (
-	TableName           = 'n' // segment ID -> grant.Name
+	TableName           = 'n' // segment ID, and for a lab's statement the hash of its key -> grant.Name
 	TableGrant          = 'V' // bucket, 0, grant ID -> catalog.GrantRecord; bucket, 1 -> their count
 	TableRecipientGrant = 'A' // recipient, 0, bucket, 0, scope, grant ID -> grant.Signed, until its revocation
 	TableRevocation     = 'W' // sequence -> grant.Revocation
@@ -26,6 +26,12 @@ type SignerRecord struct {
 }
 
 func MakeSegmentNameKey(id segment.ID) []byte { return append(MakeKey(TableName), id[:]...) }
+
+// MakeSignedNameKey returns the key of a lab's statement. A source of copies has one for each of their keys.
+func MakeSignedNameKey(id segment.ID, key string) []byte {
+	hash := HashName("", key)
+	return append(MakeSegmentNameKey(id), hash[:]...)
+}
 
 func MakeSignerKey(key identity.PublicKey) []byte { return append(MakeKey(TableSigner), key[:]...) }
 

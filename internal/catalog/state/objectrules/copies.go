@@ -1,0 +1,131 @@
+package objectrules
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/grant"
+)
+
+// preparedCopy is a commit of a copy that has passed its checks.
+type preparedCopy struct {
+	request    *catalog.CommitRequest
+	original   *schema.ObjectRecord
+	lastSource segment.ID
+	references []queries.Reference
+}
+
+// prepareCopy checks the original of a copy, and gives object its size and charge. It changes no record.
+func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.CommitRequest, object *schema.ObjectRecord) (*preparedCopy, error) {
+	from := request.Original
+	original, entry := t.FindVersion(bucket.Name, from.Key, from.Version)
+	switch {
+	case from.IsMoved && original == nil:
+		return nil, errcode.New(errcode.Precondition, "the current version of key %q is no longer %x", from.Key, from.Version)
+	case from.IsMoved && bucket.IsWriteOnce:
+		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a move"); err != nil {
+			return nil, err
+		}
+	case original == nil && entry != nil && entry.Object != nil:
+		original = entry.Object
+	case original == nil:
+		return nil, errcode.New(errcode.InvalidPart, "version %x of key %q is neither current nor kept", from.Version, from.Key)
+	}
+	sources := slices.Collect(t.ScanListedSegments(original.PartList))
+	if original.PartList == 0 {
+		sources = []segment.ID{original.Head}
+	}
+	if request.Manifest.Size != original.Size ||
+		!slices.EqualFunc(sources, request.Manifest.Sources, func(id segment.ID, source catalog.SourceUse) bool { return id == source.ID }) {
+		return nil, errcode.New(errcode.Invalid, "the copy's size or sources differ from those of version %x", from.Version)
+	}
+	if t.Cluster.WasRestored && slices.ContainsFunc(sources, func(id segment.ID) bool { return t.IsUnconfirmed(t.RequireSegment(id)) }) {
+		return nil, t.DeferRequest(errcode.Unavailable, "since its restore or recovery, the catalog has not found enough shares of key %q", from.Key)
+	}
+	// A recipient of a prefix grant reads a source only with a statement for a key in its prefix.
+	isUnnamed := func(id segment.ID) bool { return !t.HasName(id, request.Key, func(*grant.Name) bool { return true }) }
+	if t.LoadRecord(schema.MakeGrantCountKey(bucket.Name), new(int)) && slices.ContainsFunc(sources, isUnnamed) {
+		return nil, errcode.New(errcode.InvalidPart, "bucket %q has prefix grants, and a source has no name statement for key %q", bucket.Name, request.Key)
+	}
+	prepared := &preparedCopy{request: request, original: original, lastSource: sources[len(sources)-1]}
+	if prepared.references = t.ListReferences(prepared.lastSource); len(prepared.references) >= catalog.MaxReferenceCount {
+		return nil, errcode.New(errcode.InvalidPart, "the segments of key %q have had %d users", from.Key, len(prepared.references))
+	}
+	// A copy costs as much as its original, which it may outlast. A move changes no lab's usage.
+	object.Size, object.PartCount, object.HasManifest, object.Hint = original.Size, original.PartCount, true, request.Manifest.Hint
+	if from.IsMoved && !isKept(bucket, original) && object.Charges[0].Bytes <= catalog.MaxFreePageBytes {
+		object.Charges = original.Charges
+	} else {
+		for _, charge := range original.Charges {
+			object.Charges[0].Bytes += charge.Bytes
+		}
+	}
+	return prepared, nil
+}
+
+// listReleasedCharges returns what the move, if the copy is one, frees.
+func (c *preparedCopy) listReleasedCharges(bucket *schema.BucketRecord) []schema.Charge {
+	if c == nil || !c.request.Original.IsMoved || isKept(bucket, c.original) {
+		return nil
+	}
+	return c.original.Charges
+}
+
+// storeCopy makes object a user of the original's sources, and deletes the original of a move. The caller stores bucket.
+func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *schema.ObjectRecord) {
+	from := c.request.Original
+	if len(c.references) > 0 {
+		object.PartList = c.references[0].PartList
+	} else {
+		if object.PartList = c.original.PartList; object.PartList == 0 {
+			object.PartList = t.AllocateSequence()
+			t.StoreRecord(schema.MakeKey(schema.TablePart, object.PartList, 1), &schema.PartRecord{ID: c.lastSource})
+		}
+		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList})
+	}
+	t.StoreRecord(schema.MakeReferenceKey(c.lastSource, object.Head), &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
+	if from.IsMoved {
+		t.deleteObject(bucket, catalog.DeleteTarget{Key: from.Key})
+	}
+}
+
+// endReference ends the retention of a version whose sources others still use. A purge of its key finds them until they die.
+// The task may be the second one for the version.
+func (t *Rules) endReference(due *schema.Task, lastSource segment.ID, isPurged bool) {
+	var reference schema.ReferenceRecord
+	if key := schema.MakeReferenceKey(lastSource, due.Segment); t.LoadRecord(key, &reference) && !reference.IsEnded {
+		reference.IsEnded = true
+		if t.StoreRecord(key, &reference); isPurged {
+			t.storeSharedPurge(due.Bucket, due.Key, lastSource)
+		} else {
+			t.StoreRecord(schema.MakeRetirementKey(schema.TableFormerKey, due.Bucket, due.Key, lastSource), &schema.RetiredRecord{Key: due.Key})
+		}
+	}
+}
+
+// storeSharedPurge keeps the purge of key unconfirmed until lastSource dies.
+func (t *Rules) storeSharedPurge(bucket, key string, lastSource segment.ID) {
+	t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, lastSource), &schema.PurgedRecord{Key: key})
+}
+
+// hasSharedPurge reports whether the purge of an earlier user waits for lastSource.
+func (t *Rules) hasSharedPurge(bucket string, lastSource segment.ID, references []queries.Reference) bool {
+	return slices.ContainsFunc(references, func(reference queries.Reference) bool {
+		return t.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, lastSource), new(schema.PurgedRecord))
+	})
+}
+
+// removeReferences follows the death of lastSource.
+func (t *Rules) removeReferences(bucket string, lastSource segment.ID, references []queries.Reference) {
+	for _, reference := range references {
+		t.DeleteRecord(schema.MakeReferenceKey(lastSource, reference.Head))
+		t.DeleteRecord(schema.MakeRetirementKey(schema.TableFormerKey, bucket, reference.Key, lastSource))
+		if key := schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, lastSource); t.LoadRecord(key, new(schema.PurgedRecord)) {
+			t.StoreRecord(key, &schema.PurgedRecord{Key: reference.Key, IsDead: true})
+		}
+	}
+}

@@ -1,0 +1,30 @@
+package schema
+
+import (
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
+
+// A version and its copies share all their sources. The last source stands for them all, because it dies last. It has no reference
+// until the first copy, which adds one for the original too.
+const (
+	TableReference = 'Y' // last source, head segment ID -> ReferenceRecord
+	TableFormerKey = 'Z' // like TableRetired, with the last source -> RetiredRecord, from the end of a reference until the sources die
+)
+
+// ReferenceRecord says that a version of Key uses the sources, or has used them.
+type ReferenceRecord struct {
+	_   struct{} `cbor:",toarray"`
+	Key string
+	// PartList holds the sources. A plain version has no list of its own, and is the only source of its copies.
+	PartList uint64
+	// IsEnded is set once the version's retention has ended.
+	IsEnded bool
+}
+
+func MakeReferencePrefix(lastSource segment.ID) []byte {
+	return append(MakeKey(TableReference), lastSource[:]...)
+}
+
+func MakeReferenceKey(lastSource, head segment.ID) []byte {
+	return append(MakeReferencePrefix(lastSource), head[:]...)
+}
