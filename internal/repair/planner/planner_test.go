@@ -101,8 +101,8 @@ func (m *repairModel) runRound(clusterMap *topology.Map, group topology.GroupID)
 	batches, _ := route.BuildBatches(m.config, []Loss{current}, m.avoidsLocalRepair)
 	planner := &Planner{Config: m.config, ClusterMap: clusterMap, Ordinal: 1}
 	for _, batch := range batches {
-		for splitter := NewSplitter(batch.Segments, repair.MaxJobBytes); !splitter.IsEmpty(); {
-			ranges, _ := TakeJob(splitter)
+		for splitter := NewSplitter(batch.Segments); !splitter.IsEmpty(); {
+			ranges, _ := TakeJob(repair.MaxJobBytes, splitter)
 			job, err := planner.BuildJob(batch, ranges, 0, 0)
 			if err == nil {
 				err = m.applyPlan(&job.Plan)

@@ -13,29 +13,45 @@ const wholeShareDivisor = 4
 
 // Splitter divides the segments of a batch into the ranges of jobs, in the order of the holders' disks. A key block stays with
 // the data that follows it there.
-type Splitter struct {
-	jobBytes  int64
-	remaining []Segment
+type Splitter struct{ remaining []shareRange }
+
+type shareRange struct {
+	repair.Item
+	descriptor segment.Descriptor
+	position   uint64
 }
 
-// NewSplitter returns a Splitter for jobs of at most jobBytes per share index, which must cover two blocks.
-func NewSplitter(segments []Segment, jobBytes int64) *Splitter {
-	segments = slices.Clone(segments)
-	slices.SortStableFunc(segments, func(a, b Segment) int { return cmp.Compare(a.Position, b.Position) })
-	return &Splitter{jobBytes: jobBytes, remaining: segments}
+// NewSplitter returns a Splitter for segments.
+func NewSplitter(segments []Segment) *Splitter {
+	s := &Splitter{}
+	for _, next := range segments {
+		item := repair.Item{ID: next.ID, ShareLength: next.ShareLength, Offset: next.Offset, Length: next.GetByteCount()}
+		s.remaining = append(s.remaining, shareRange{item, next.Descriptor, next.Position})
+	}
+	slices.SortStableFunc(s.remaining, func(a, b shareRange) int { return cmp.Compare(a.position, b.position) })
+	return s
+}
+
+// NewJobSplitter returns a Splitter for the ranges of a job that is too large.
+func NewJobSplitter(ranges *repair.Ranges) *Splitter {
+	s := &Splitter{}
+	for position, item := range ranges.Items {
+		s.remaining = append(s.remaining, shareRange{Item: item, descriptor: ranges.Descriptors[position]})
+	}
+	return s
 }
 
 // IsEmpty reports whether all ranges have been taken.
 func (s *Splitter) IsEmpty() bool { return len(s.remaining) == 0 }
 
 // TakeJob removes the ranges of one job from splitters, which must not all be empty, in ascending order of position.
-// It returns all of them, and those of each splitter. The first splitter sets the job's size.
-func TakeJob(splitters ...*Splitter) (all *repair.Ranges, parts []repair.Ranges) {
+// It returns all of them, and those of each splitter. jobBytes is the most per share index, and must cover two blocks.
+func TakeJob(jobBytes int64, splitters ...*Splitter) (all *repair.Ranges, parts []repair.Ranges) {
 	all, parts = &repair.Ranges{}, make([]repair.Ranges, len(splitters))
-	for jobBytes := splitters[0].jobBytes; len(all.Items) < repair.MaxItemCount; {
+	for len(all.Items) < repair.MaxItemCount {
 		first := -1
 		for index, splitter := range splitters {
-			if !splitter.IsEmpty() && (first < 0 || splitter.remaining[0].Position < splitters[first].remaining[0].Position) {
+			if !splitter.IsEmpty() && (first < 0 || splitter.remaining[0].position < splitters[first].remaining[0].position) {
 				first = index
 			}
 		}
@@ -43,7 +59,7 @@ func TakeJob(splitters ...*Splitter) (all *repair.Ranges, parts []repair.Ranges)
 			break
 		}
 		next := &splitters[first].remaining[0]
-		item := repair.Item{ID: next.ID, ShareLength: next.ShareLength, Offset: next.Offset, Length: next.GetByteCount()}
+		item := next.Item
 		if freeBytes := jobBytes - all.ByteCount; item.Length > freeBytes {
 			end := segment.KeyBlockSize + (item.Offset+freeBytes-segment.KeyBlockSize)/segment.BlockSize*segment.BlockSize
 			if item.Length <= jobBytes/wholeShareDivisor || end-item.Offset < segment.BlockSize {
@@ -51,9 +67,9 @@ func TakeJob(splitters ...*Splitter) (all *repair.Ranges, parts []repair.Ranges)
 			}
 			item.Length = end - item.Offset
 		}
-		all.AddItem(item, next.Descriptor)
-		parts[first].AddItem(item, next.Descriptor)
-		if next.Offset += item.Length; next.GetByteCount() > 0 {
+		all.AddItem(item, next.descriptor)
+		parts[first].AddItem(item, next.descriptor)
+		if next.Offset, next.Length = next.Offset+item.Length, next.Length-item.Length; next.Length > 0 {
 			break
 		}
 		splitters[first].remaining = splitters[first].remaining[1:]

@@ -30,10 +30,10 @@ func TestJobsCoverInterleavedBatchesOnceAndInDiskOrder(t *testing.T) {
 	var splitters []*Splitter
 	for _, segments := range batches {
 		random.Shuffle(len(segments), func(a, b int) { segments[a], segments[b] = segments[b], segments[a] })
-		splitters = append(splitters, NewSplitter(segments, jobBytes))
+		splitters = append(splitters, NewSplitter(segments))
 	}
 	for len(onDisk) > 0 {
-		all, parts := TakeJob(splitters...)
+		all, parts := TakeJob(jobBytes, splitters...)
 		require.NotEmpty(t, all.Items)
 		require.LessOrEqual(t, all.ByteCount, int64(jobBytes))
 		for _, item := range all.Items {

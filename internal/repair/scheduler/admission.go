@@ -39,11 +39,22 @@ func (w *window) acquireBytes(ctx context.Context, byteCount int64) (release fun
 	return func() { w.semaphore.Release(byteCount) }, w.semaphore.Acquire(ctx, byteCount)
 }
 
-// getJobBytes returns the bytes per share index of the jobs of batch.
-func (s *Scheduler) getJobBytes(batch *planner.Batch) int64 {
-	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: batch.Targets}, s.options.MemoryLimit))
+// getCrashLimitBytes returns the limit of the run's crashWindow, or 0. A local job depends on few servers of other groups, and on all of its own.
+func (s *Scheduler) getCrashLimitBytes(run *batchRun) (limitBytes int64) {
+	if !run.IsLocal() {
+		s.withLock(func() { limitBytes = run.stream.crashes.getLimitBytes(time.Now()) })
+	}
+	return limitBytes
+}
+
+// getJobBytes returns the bytes per share index of the run's next job.
+func (s *Scheduler) getJobBytes(run *batchRun) int64 {
+	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: run.Targets}, s.options.MemoryLimit))
 	if rate := s.getLimits().BytesPerSecond; rate > 0 {
-		return min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(batch.Targets)))))
+		jobBytes = min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(run.Targets)))))
+	}
+	if limitBytes := s.getCrashLimitBytes(run); limitBytes > 0 {
+		jobBytes = min(jobBytes, limitBytes/crashJobCount)
 	}
 	return jobBytes
 }
@@ -70,7 +81,11 @@ func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64
 	if run.IsLocal() {
 		return s.window.acquireBytes(ctx, memoryBytes)
 	}
-	releaseStream, err := run.stream.window.acquireBytes(ctx, memoryBytes)
+	streamBytes := memoryBytes
+	if limitBytes := s.getCrashLimitBytes(run); limitBytes > 0 {
+		streamBytes = max(streamBytes, run.stream.window.capacity*byteCount/limitBytes)
+	}
+	releaseStream, err := run.stream.window.acquireBytes(ctx, streamBytes)
 	if err != nil || run.Kind != planner.Rebuild {
 		return releaseStream, err
 	}

@@ -33,6 +33,9 @@ const (
 	maxAttemptDelay = 500 * time.Millisecond
 )
 
+// errJobTooLarge ends the attempts of a job that is unlikely to end before the next crash.
+var errJobTooLarge = errors.New("the job exceeds the limit after crashes")
+
 // jobState is what the attempts of one job have shown.
 type jobState struct {
 	planner.RetryState
@@ -134,6 +137,9 @@ func (s *Scheduler) runJob(run *batchRun, ranges *repair.Ranges, job *repair.Job
 				return err
 			}
 		case retryNow:
+		}
+		if limitBytes := s.getCrashLimitBytes(run); limitBytes > 0 && ranges.ByteCount > 2*limitBytes/crashJobCount {
+			return errJobTooLarge
 		}
 	}
 	return nil
@@ -237,6 +243,7 @@ func (s *Scheduler) handleJobError(run *batchRun, job *repair.Job, err error, st
 		return (!run.IsLocal() || hasOutsiders) && errors.Is(err, repair.ErrMismatch)
 	}
 	s.suspects.addServer(failure.Server)
+	s.withLock(func() { run.stream.crashes.recordFailure(time.Now(), failure.Server) })
 	if slices.Contains(job.Plan.Witnesses, failure.Server) {
 		state.Accusations.AddServers(failure.Server)
 		return true

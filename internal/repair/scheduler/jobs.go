@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -35,6 +36,7 @@ type stream struct {
 	jobCount int
 	// variation is that of the last job that succeeded after a failure, so that later ones avoid the same servers.
 	variation uint64
+	crashes   crashWindow
 }
 
 // batchRun is the execution of one batch. Its first failure cancels ctx.
@@ -89,9 +91,8 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 			run.retryState.MismatchCount = 1
 		}
 	})
-	jobBytes := s.getJobBytes(batch)
-	run.splitter = planner.NewSplitter(batch.Segments, jobBytes)
-	sample, _ := planner.TakeJob(planner.NewSplitter(batch.Segments, jobBytes))
+	run.splitter = planner.NewSplitter(batch.Segments)
+	sample, _ := planner.TakeJob(s.getJobBytes(run), planner.NewSplitter(batch.Segments))
 	// The first job reports an error.
 	if job, err := s.newPlanner(run, s.getRetryState(run)).BuildJob(batch, sample, 0, 0); err == nil {
 		run.samplePlan, run.memoryPerByte = &job.Plan, float64(repair.GetReservedBytes(config, job))/float64(max(1, sample.ByteCount))
@@ -141,6 +142,7 @@ func (s *Scheduler) startJobs(run *batchRun) {
 
 // takeJob removes the ranges of one job from run and from the runs that share its jobs. It returns no part if run has no ranges left.
 func (s *Scheduler) takeJob(run *batchRun) (all *repair.Ranges, parts []jobPart) {
+	jobBytes := s.getJobBytes(run)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if run.splitter.IsEmpty() {
@@ -155,7 +157,7 @@ func (s *Scheduler) takeJob(run *batchRun) (all *repair.Ranges, parts []jobPart)
 			}
 		}
 	}
-	all, ranges := planner.TakeJob(splitters...)
+	all, ranges := planner.TakeJob(jobBytes, splitters...)
 	for position, owner := range runs {
 		if len(ranges[position].Items) == 0 {
 			continue
@@ -192,11 +194,11 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 		return true
 	}
 	go func() {
-		defer release()
 		if len(parts) == 1 {
-			s.finishPart(parts[0], s.runJob(first, parts[0].ranges, job))
+			s.runPart(parts[0], job, release)
 			return
 		}
+		defer release()
 		// After a failure each batch repeats its own ranges, so that one segment cannot fail the batches of other placements.
 		isDone := s.runAttempt(ctx, job) == nil
 		var retries sync.WaitGroup
@@ -212,6 +214,27 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 	return true
 }
 
+// runPart is runJob for an admitted part. It divides one that has become too large, and has each piece admitted.
+func (s *Scheduler) runPart(part jobPart, job *repair.Job, release func()) {
+	run := part.run
+	err := s.runJob(run, part.ranges, job)
+	if release(); !errors.Is(err, errJobTooLarge) {
+		s.finishPart(part, err)
+		return
+	}
+	defer run.jobs.Done()
+	for splitter := planner.NewJobSplitter(part.ranges); !splitter.IsEmpty(); {
+		ranges, _ := planner.TakeJob(s.getJobBytes(run), splitter)
+		release, err := s.admitJob(run.ctx, run, ranges.ByteCount)
+		if err != nil {
+			run.cancel(err)
+			return
+		}
+		run.jobs.Add(1)
+		go s.runPart(jobPart{run, ranges}, nil, release)
+	}
+}
+
 func (s *Scheduler) finishPart(part jobPart, err error) {
 	run := part.run
 	defer run.jobs.Done()
@@ -222,6 +245,7 @@ func (s *Scheduler) finishPart(part jobPart, err error) {
 	case run.targetIndexes.Subtract(s.getTrialTargets(run.round.failureCount)).IsEmpty():
 		s.recordTrialJob()
 	default:
+		s.withLock(func() { run.stream.crashes.rebuiltBytes += part.ranges.ByteCount })
 		s.recordJob(run.round, part.ranges.ByteCount*int64(len(run.Targets)))
 	}
 }
