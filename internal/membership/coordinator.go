@@ -119,7 +119,7 @@ func (m *Monitor) recordPoll(server topology.ServerID, heartbeat *Heartbeat, err
 // updateUpSlots reports whether a member has come up or gone down. The caller holds the mutex.
 func (m *Monitor) updateUpSlots() (hasChange bool) {
 	upSlots := selectUpSlots(m.members)
-	yieldingSlot := selectYieldingSlot(m.members, upSlots, m.returningSlots)
+	yieldingSlot := selectYieldingSlot(m.members, upSlots, m.returningSlots, m.isRepairIdle)
 	for slot, isUp := range upSlots {
 		record := &m.members[slot]
 		record.isYielding = slot == yieldingSlot
@@ -161,6 +161,7 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
 		m.clusterServiceTime, m.unreportedSince, m.returningSlots = &update.DiskServiceTime, time.Time{}, update.ReturningSlots
+		m.isRepairIdle = report.Repair.IsSurveyComplete && report.Repair.DegradedSegmentCount == 0
 		m.mutex.Unlock()
 		m.options.SetDeadLogEnd(update.DeadLogCursor)
 		m.options.ObserveGroupUpdate(update)

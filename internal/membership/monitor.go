@@ -90,8 +90,9 @@ type Monitor struct {
 	lastArrivalNumber uint64
 	// clusterServiceTime is the DiskServiceTime of the last GroupUpdate, or nil.
 	clusterServiceTime *time.Duration
-	// returningSlots is that of the last GroupUpdate.
+	// returningSlots is that of the last GroupUpdate, and isRepairIdle describes the report before it.
 	returningSlots []uint8
+	isRepairIdle   bool
 }
 
 // New registers the poll method with options.Server.

@@ -7,8 +7,8 @@ const rebuildDivisor = 100
 
 // selectYieldingSlot returns the one of returningSlots whose spare should count as down, or -1. The catalog gives the slot back to
 // its primary once the other members hold all their shares without the spare. So they must all take shares, and none may need the
-// spare for a local repair.
-func selectYieldingSlot(members []member, isUp []bool, returningSlots []uint8) int {
+// spare for a local repair. While the group repairs, the numbers of shares tell which member that is for.
+func selectYieldingSlot(members []member, isUp []bool, returningSlots []uint8, isRepairIdle bool) int {
 	if len(returningSlots) == 0 {
 		return -1
 	}
@@ -32,7 +32,7 @@ func selectYieldingSlot(members []member, isUp []bool, returningSlots []uint8) i
 		}
 	}
 	for slot, count := range counts {
-		if slot != selected && count < median-median/rebuildDivisor {
+		if !isRepairIdle && slot != selected && count < median-median/rebuildDivisor {
 			return -1
 		}
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 var isFull = flag.Bool("full", false, "run the full audit")
@@ -67,32 +68,42 @@ type testbed struct {
 
 // startCluster starts whole servers, with automatic repair paused.
 func startCluster(t *testing.T, groupCount int) *testbed {
+	return startConfiguredCluster(t, clustertest.Options{GroupCount: groupCount, Timing: topology.Timing{GracePeriod: time.Hour}}, func(transport.TapEvent) {})
+}
+
+// startConfiguredCluster is startCluster that also passes each message to tap. It records a spare under the ID of its slot.
+func startConfiguredCluster(t *testing.T, clusterOptions clustertest.Options, tap transport.Tap) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), allSegments: map[segment.ID]*writtenSegment{}}
 	metricsPort, releasePorts, err := devcluster.FindFreePorts(1)
 	require.NoError(t, err)
 	t.Cleanup(releasePorts)
 	b.metricsAddress = fmt.Sprintf("127.0.0.1:%d", metricsPort)
-	b.cluster = clustertest.Start(t, clustertest.Options{
-		GroupCount: groupCount,
-		Timing:     topology.Timing{GracePeriod: time.Hour, SweepInterval: time.Hour},
-		ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
-			options.Tap, options.FS = b.recordMessage, recordingFS{options.FS, b.recorder, id}
-			options.Entropy, options.Logger = recordingSource{b.recorder, id, entropy.New(nil)}, b.newLogger()
-			if id == (topology.ServerID{Group: 4, Slot: 14}) {
-				settings.MetricsAddress = b.metricsAddress
-			}
-			settings.RepairCPUShare = 1
-		},
-	})
+	clusterOptions.Timing.SweepInterval = time.Hour
+	clusterOptions.ConfigureServer = func(_ topology.ServerID, settings *config.Server, options *server.Options) {
+		id := settings.Credentials.GetSelf().Server
+		options.Tap = func(event transport.TapEvent) { tap(event); b.recordMessage(event) }
+		options.FS = recordingFS{options.FS, b.recorder, id}
+		options.Entropy, options.Logger = recordingSource{b.recorder, id, entropy.New(nil)}, b.newLogger()
+		if id == (topology.ServerID{Group: 4, Slot: 14}) {
+			settings.MetricsAddress = b.metricsAddress
+		}
+		settings.RepairCPUShare = 1
+	}
+	b.cluster = clustertest.Start(t, clusterOptions)
 	b.config = b.cluster.Session.Credentials.GetConfig()
 	b.getNode = func(id topology.ServerID) *repairtest.Node {
-		if s := b.cluster.GetServer(id); s != nil {
+		if s := b.getHolder(id); s != nil {
 			return &repairtest.Node{Server: s.TransportServer, Client: s.TransportClient, Store: s.Store, Participant: s.Participant}
 		}
 		return nil
 	}
 	b.setRepairPaused(true)
 	return b
+}
+
+// getHolder returns the running machine that serves as id, or nil.
+func (b *testbed) getHolder(id topology.ServerID) *server.Server {
+	return b.cluster.GetServer(b.cluster.Session.Catalog.GetCachedMap().GetHolder(id))
 }
 
 // startFleet starts repair participants and stores without a catalog, which allows any code parameters.
@@ -154,7 +165,7 @@ func (b *testbed) setRepairPaused(isPaused bool) {
 	defer cancel()
 	require.NoError(b, b.cluster.Session.Catalog.SetRepairLimits(ctx, topology.RepairLimits{Paused: isPaused}))
 	b.waitUntilEachServer("has the new repair limits", func(id topology.ServerID) bool {
-		clusterMap, err := b.cluster.GetServer(id).Catalog.RefreshMap(ctx)
+		clusterMap, err := b.getHolder(id).Catalog.RefreshMap(ctx)
 		return err == nil && clusterMap.Repair.Paused == isPaused
 	})
 }
