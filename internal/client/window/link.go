@@ -93,6 +93,10 @@ func (l *link) recordCall(now time.Time, m measurement) {
 	} else {
 		l.bytesPerSecond = max(l.bytesPerSecond, rate)
 	}
+	if !l.controller.HasQueued() {
+		// The servers answer a burst in any order, and the first answers have met no queue, whatever was sent before them.
+		m.Load = min(m.Load, float64(m.deliveredBytes))
+	}
 	l.transitTimes.add(m.Delay)
 	p, target := l.getPath(m.firstIndex), l.getTarget()
 	p.lowestDelay, p.sampleTime = min(p.lowestDelay, m.Delay), now
