@@ -22,7 +22,7 @@ import (
 // The defaults of Options.
 const (
 	DefaultTimeout     = 30 * time.Second
-	DefaultMemoryLimit = 128 << 20
+	DefaultMemoryLimit = 256 << 20
 )
 
 // maxTimeout keeps the sum of a monotonic time and Options.Timeout from overflowing.

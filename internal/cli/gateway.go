@@ -59,7 +59,7 @@ func newGatewayCommand(shared *base.Flags) *cobra.Command {
 	set.StringVar(&flags.certificateFile, "tls-certificate", "", "PEM `FILE` with the endpoint's certificate chain")
 	set.StringVar(&flags.keyFile, "tls-key", "", "PEM `FILE` with the endpoint's private key")
 	set.StringVar(&flags.metricsAddress, "metrics-listen", "", "`HOST:PORT` that serves Prometheus metrics at /metrics")
-	set.Var(&flags.memoryLimit, "memory-limit", "memory budget (default: memory_limit of the configuration, or 512MB)")
+	set.Var(&flags.memoryLimit, "memory-limit", "memory budget (default: memory_limit of the configuration, or 1GB)")
 	set.Lookup("memory-limit").DefValue = "0"
 	set.Var(&flags.md5SizeLimit, "md5-size-limit", "store an MD5 only with objects up to this size; rclone and s3cmd wait for that of a larger one (default: no limit)")
 	set.Lookup("md5-size-limit").DefValue = "0"

@@ -33,7 +33,7 @@ import (
 
 // Defaults and limits of Options.
 const (
-	DefaultMemoryLimit  = 512_000_000
+	DefaultMemoryLimit  = 1_000_000_000
 	MinMemoryLimit      = 64_000_000
 	DefaultMD5SizeLimit = math.MaxInt64
 	DefaultMinPartSize  = 5 << 20

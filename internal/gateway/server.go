@@ -19,7 +19,7 @@ const (
 	shutdownTimeout    = 10 * time.Second
 
 	// At most one connection per memoryPerConnection of the memory limit is open.
-	memoryPerConnection = DefaultMemoryLimit / maxConnectionCount
+	memoryPerConnection = 512_000_000 / maxConnectionCount
 	// At most one connection per memoryPerIdleConnection of the memory limit stays open after its response.
 	memoryPerIdleConnection = 256_000
 )

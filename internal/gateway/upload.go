@@ -184,6 +184,7 @@ func (g *Gateway) storePart(
 	if err != nil {
 		return part, value, err
 	}
+	data.MarkConcurrent()
 	algorithms := []*checksum.Algorithm{sentAlgorithm, cmp.Or(settings.checksum.algorithm, checksum.CRC64NVME)}
 	for _, algorithm := range algorithms {
 		data.AddAlgorithm(algorithm)

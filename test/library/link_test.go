@@ -202,7 +202,7 @@ func TestStreamOutlastsAbandonTimeoutInCallersReader(t *testing.T) {
 
 // testManyPuts runs putCount writes of data at once, each from the reader that open returns.
 func testManyPuts(t *testing.T, cluster *clustertest.Cluster, putCount int, data []byte, open func(index int) io.Reader) {
-	memoryLimit := int64(putCount) * coset.DefaultMemoryLimit / 10_000
+	memoryLimit := int64(putCount) * (128 << 20) / 10_000
 	client := clienttest.Open(t, cluster, coset.Options{MemoryLimit: memoryLimit})
 	runConcurrently(t, putCount, func(index int) error { return putStream(t, client, fmt.Sprint(index), open(index)) })
 	statistics := client.GetStatistics()

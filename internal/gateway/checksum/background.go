@@ -13,6 +13,8 @@ const (
 	queueLength = 4
 	// minBackgroundLength is the least stream length that is worth the hand-offs between goroutines.
 	minBackgroundLength = queueLength * pieceSize
+	// Longer parts wait for each other in the upload's MD5, so each must be read at more than its speed.
+	maxConcurrentInlineLength = 16 << 20
 )
 
 // backgroundHash hashes copies of its input on another goroutine, so that the hash keeps running

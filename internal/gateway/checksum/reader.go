@@ -21,6 +21,8 @@ type Reader struct {
 	externalHashes map[*Algorithm]hash.Hash
 	err            error
 
+	isConcurrent, isStarted bool
+
 	trailer           http.Header
 	trailerAlgorithms []*Algorithm
 }
@@ -42,9 +44,21 @@ func (r *Reader) AddAlgorithm(algorithm *Algorithm) {
 		return
 	}
 	r.hashes[algorithm] = algorithm.newHash()
-	// A CRC is about as fast as the copy that a background hash needs.
-	if !algorithm.IsCRC() && (r.declaredLength < 0 || r.declaredLength >= minBackgroundLength) {
-		r.hashes[algorithm] = newBackgroundHash(r.hashes[algorithm])
+}
+
+// MarkConcurrent says that the client sends other streams beside this one. They then provide the overlap for which a short stream
+// would copy its bytes to a background hash. It must precede the first Read.
+func (r *Reader) MarkConcurrent() { r.isConcurrent = true }
+
+func (r *Reader) startBackgroundHashes() {
+	if r.declaredLength >= 0 && (r.declaredLength < minBackgroundLength || r.isConcurrent && r.declaredLength <= maxConcurrentInlineLength) {
+		return
+	}
+	for algorithm, state := range r.hashes {
+		// A CRC is about as fast as the copy.
+		if !algorithm.IsCRC() {
+			r.hashes[algorithm] = newBackgroundHash(state)
+		}
 	}
 }
 
@@ -79,6 +93,10 @@ func (r *Reader) GetValue(algorithm *Algorithm) Value {
 func (r *Reader) Read(p []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
+	}
+	if !r.isStarted {
+		r.isStarted = true
+		r.startBackgroundHashes()
 	}
 	n, err := r.source.Read(p)
 	for _, state := range r.hashes {
