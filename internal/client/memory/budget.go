@@ -46,6 +46,7 @@ type Budget struct {
 	queue         reservationQueue
 	// earlyBytes counts the pieces that wait for earlier parts; see TryAddEarlyBytes.
 	earlyBytes, earlyRefusalTime atomic.Int64
+	pieceTransferCount           atomic.Int64
 	// backoffEnd is the time before which no transfer waits for a full batch.
 	backoffEnd atomic.Int64
 }

@@ -8,10 +8,8 @@ import (
 )
 
 const (
-	// Pieces may use maxPieceEighths/8 of the limit, which leaves room for their shares. Of the limit, maxEarlyEighths/8 may be
-	// pieces that wait for earlier parts, so that those parts always have room too.
+	// Pieces may use maxPieceEighths/8 of the limit, which leaves room for their shares.
 	maxPieceEighths = 5
-	maxEarlyEighths = 3
 	// A piece has at most 1/pieceDivisor of the limit, and a batch of its shares 1/extentBatchDivisor.
 	pieceDivisor       = 5
 	extentBatchDivisor = 8
@@ -20,8 +18,30 @@ const (
 	maxRoundDuration = 10 * time.Second
 )
 
-// GetPieceCapacity returns the most bytes of all PieceReservations together.
-func (b *Budget) GetPieceCapacity() int64 { return b.limitBytes / 8 * maxPieceEighths }
+// AddPieceTransfer is AddTransfer for a write that reads pieces.
+func (b *Budget) AddPieceTransfer() {
+	b.AddTransfer()
+	b.pieceTransferCount.Add(1)
+}
+
+// RemovePieceTransfer reverses one AddPieceTransfer.
+func (b *Budget) RemovePieceTransfer() {
+	b.pieceTransferCount.Add(-1)
+	b.RemoveTransfer()
+}
+
+func (b *Budget) getMaxPieceCapacity() int64 { return b.limitBytes / 8 * maxPieceEighths }
+
+// GetPieceCapacity returns the most bytes of all PieceReservations together. It falls as the other transfers become the majority.
+func (b *Budget) GetPieceCapacity() int64 {
+	ownCount := b.pieceTransferCount.Load()
+	return max(b.limitBytes/guaranteedDivisor, b.getMaxPieceCapacity()/max(1, ownCount, b.transferCount.Load())*ownCount)
+}
+
+// getRemainderCapacity bounds the early pieces, and the shares that one extent has in flight.
+func (b *Budget) getRemainderCapacity() int64 {
+	return b.GetPieceCapacity() / maxPieceEighths * (8 - maxPieceEighths)
+}
 
 // GetMaxPieceLength returns the most plaintext bytes of the next piece.
 func (b *Budget) GetMaxPieceLength() int64 {
@@ -37,7 +57,7 @@ func (b *Budget) GetMaxPieceLength() int64 {
 func (b *Budget) tryReservePiece(byteCount int64) bool {
 	grantedBytes := b.queue.grantedBytes[PieceReservation].Load()
 	if orderedBytes := grantedBytes - b.earlyBytes.Load(); orderedBytes <= 0 || orderedBytes+byteCount <= b.limitBytes/guaranteedDivisor {
-		if grantedBytes == 0 || grantedBytes+byteCount <= b.GetPieceCapacity() {
+		if grantedBytes == 0 || grantedBytes+byteCount <= b.getMaxPieceCapacity() {
 			b.Reserve(byteCount)
 			return true
 		}
@@ -57,7 +77,7 @@ func (b *Budget) ResumePiece(byteCount int64) { b.queue.grantedBytes[PieceReserv
 // TryAddEarlyBytes permits byteCount more bytes of pieces to stay in memory until a hash has reached them, if there is room.
 // It reserves nothing.
 func (b *Budget) TryAddEarlyBytes(byteCount int64) bool {
-	if b.earlyBytes.Add(byteCount) > b.limitBytes/8*maxEarlyEighths && byteCount > 0 {
+	if b.earlyBytes.Add(byteCount) > b.getRemainderCapacity() && byteCount > 0 {
 		b.earlyBytes.Add(-byteCount)
 		b.earlyRefusalTime.Store(int64(wait.GetMonotonicTime()))
 		return false
@@ -81,5 +101,5 @@ func (b *Budget) PlanExtentBatch(bytesPerRow int64) (rowCount, allowance int64) 
 	estimate := b.window.GetEstimate()
 	rowCount = min(MaxBatchRows, int64(estimate.CallSize/segment.BlockSize), b.limitBytes/extentBatchDivisor/bytesPerRow)
 	rowCount = max(1, rowCount/segment.MaxRunRows) * segment.MaxRunRows
-	return rowCount, max(2*rowCount*bytesPerRow, min(b.limitBytes-b.GetPieceCapacity(), allowanceWindowCount*estimate.Limit))
+	return rowCount, max(2*rowCount*bytesPerRow, min(b.getRemainderCapacity(), allowanceWindowCount*estimate.Limit))
 }

@@ -90,15 +90,15 @@ func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectReq
 	sink := &streamSink{uploader: u, hash: request.Hash, part: writer.startPart(ctx, 0, reader, func() bool { return true })}
 	defer sink.queue.Drain()
 	u.background.Go(func() { writer.renewStream(upload) })
-	u.Budget.AddTransfer()
+	u.Budget.AddPieceTransfer()
 	err = reader.Run(sink.part.ctx, sink)
 	if in.release(); sink.only != nil {
-		u.Budget.RemoveTransfer()
+		u.Budget.RemovePieceTransfer()
 		sink.part.cancel(nil)
 		return sink.writeOnlyPiece(ctx, request.WriteRequest)
 	}
 	part, err := sink.part.waitForResult(ctx, err)
-	if u.Budget.RemoveTransfer(); err == nil {
+	if u.Budget.RemovePieceTransfer(); err == nil {
 		sink.queue.Drain()
 		err = u.writeStreamHead(ctx, request, upload, part)
 	}

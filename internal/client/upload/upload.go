@@ -128,8 +128,8 @@ func (m *Upload) appendPart(ctx context.Context, request WriteRequest, md5SizeLi
 	if err != nil {
 		return nil, err
 	}
-	u.Budget.AddTransfer()
-	defer u.Budget.RemoveTransfer()
+	u.Budget.AddPieceTransfer()
+	defer u.Budget.RemovePieceTransfer()
 	m.mutex.Lock()
 	if m.writer == nil {
 		m.writer = u.newExtentWriter(u.closing, m.reference, &request, false)

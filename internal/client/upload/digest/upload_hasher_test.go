@@ -79,6 +79,8 @@ func (s attemptSink) AddPiece(buffer *piece.Buffer) error {
 
 // putPart reads data and then end. The part is stored unless that fails or isRefused is set.
 func (u *fakeUpload) putPart(number int, data []byte, end io.Reader, isRefused bool) {
+	u.engine.Budget.AddPieceTransfer()
+	defer u.engine.Budget.RemovePieceTransfer()
 	reader := piece.NewReader(u.engine, io.MultiReader(bytes.NewReader(data), end), int64(len(data)), rowSize)
 	attempt := u.hasher.StartAttempt(number, reader, math.MaxInt64)
 	err := reader.Run(context.Background(), attemptSink{attempt})

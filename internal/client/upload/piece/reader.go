@@ -173,21 +173,19 @@ func (r *Reader) fillPiece(ctx context.Context) (isAtEnd bool, err error) {
 		}
 		r.current = buffer.GetPlaintext(int(min(segment.MaxRunRows*r.rowSize, r.reservedBytes-r.filled.length)))
 		r.chunkTime.Store(int64(wait.GetMonotonicTime()))
-		count, err := r.readUnlocked(ctx, r.current.Bytes)
-		if err == io.EOF {
+		if count, isAtEnd, err := r.readUnlocked(ctx, r.current.Bytes); err != nil {
+			return false, err
+		} else if isAtEnd {
 			r.current.Bytes = r.current.Bytes[:count]
 			return true, r.endInput()
-		} else if err != nil {
-			return false, err
 		}
 	}
 	if r.filled.Offset+r.filled.length == r.sizeHint {
 		probe := make([]byte, 1)
-		count, err := r.readUnlocked(ctx, probe)
-		if count == 0 && err == io.EOF {
-			return true, r.endInput()
-		} else if err != nil && err != io.EOF {
+		if count, _, err := r.readUnlocked(ctx, probe); err != nil {
 			return false, err
+		} else if count == 0 {
+			return true, r.endInput()
 		}
 		r.sizeHint, r.input = -1, io.MultiReader(bytes.NewReader(probe), r.input)
 	}
@@ -198,24 +196,24 @@ func (r *Reader) fillPiece(ctx context.Context) (isAtEnd bool, err error) {
 	return false, r.err
 }
 
-// readUnlocked fills destination or returns an error. Unlike io.ReadFull, it does not confuse the input's own
+// readUnlocked fills destination unless the input ends. Unlike io.ReadFull, it does not confuse the input's own
 // io.ErrUnexpectedEOF with its end.
-func (r *Reader) readUnlocked(ctx context.Context, destination []byte) (length int, err error) {
+func (r *Reader) readUnlocked(ctx context.Context, destination []byte) (length int, isAtEnd bool, err error) {
 	r.mutex.Unlock()
 	defer r.mutex.Lock()
 	for length < len(destination) {
 		if ctx.Err() != nil {
-			return length, context.Cause(ctx)
+			return length, false, context.Cause(ctx)
 		}
 		count, err := r.input.Read(destination[length:])
 		if length += count; err == io.EOF {
-			return length, err
+			return length, true, nil
 		} else if err != nil {
-			return length, fmt.Errorf("read input: %w", err)
+			return length, false, fmt.Errorf("read input: %w", err)
 		}
 		r.readTime.Store(int64(wait.GetMonotonicTime()))
 	}
-	return length, nil
+	return length, false, nil
 }
 
 // takePiece returns the filled chunks as a piece, and releases the rest of its reservation.

@@ -54,6 +54,7 @@ func TestStallingInputsAreCutWithoutLossOrLeak(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const inputCount, maxPieceLength = 200, 64 * rowSize
 		engine := transfer.NewEngine(transfer.Options{Timeout: time.Hour, MemoryLimit: 5 * maxPieceLength})
+		engine.Budget.AddPieceTransfer()
 		var group errgroup.Group
 		inputs, sinks := make([][]byte, inputCount), make([]collectingSink, inputCount)
 		for index := range inputs {
