@@ -201,18 +201,9 @@ func (s *ManifestSummary) validate() error {
 }
 
 func (r *CommitRequest) validate(config *topology.Config) error {
-	if last, head := r.LastExtension, &r.Head.Record; last != nil {
-		if r.Manifest == nil || len(last.Parts) > 0 || last.Extent.Record.Descriptor.Writer != head.Descriptor.Writer ||
-			*last.GetUpload() != (UploadReference{Bucket: head.Descriptor.Bucket, Key: r.Key, ID: head.Upload}) {
-			return newInvalidError("the last extension of a commit must be of the head's stream and writer")
-		}
-		if err := last.validate(config); err != nil {
-			return err
-		}
-	}
 	if original := r.Original; original != nil {
-		if r.Manifest == nil || r.LastExtension != nil || r.Condition.IsRewrite || original.IsMoved && original.Key == r.Key {
-			return newInvalidError("a copy needs a manifest, and is no stream, no rewrite and no move onto its own key")
+		if r.Manifest == nil || r.Condition.IsRewrite || original.IsMoved && original.Key == r.Key {
+			return newInvalidError("a copy needs a manifest, and is no rewrite and no move onto its own key")
 		}
 		if err := ValidateKey(original.Key); err != nil {
 			return err

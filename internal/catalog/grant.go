@@ -140,8 +140,6 @@ func (m *Mutation) ListWrittenSegments() (segments []*WrittenSegment) {
 	}
 	if m.ExtendUpload != nil {
 		segments = append(segments, &m.ExtendUpload.Extent)
-	} else if m.Commit != nil && m.Commit.LastExtension != nil {
-		segments = append(segments, &m.Commit.LastExtension.Extent)
 	}
 	return segments
 }

@@ -124,8 +124,6 @@ type CommitRequest struct {
 	// Manifest is set if Head seals a manifest. The commit then ends the stream's upload Head.Record.Upload, unless it is
 	// refused with errcode.ErrStale.
 	Manifest *ManifestSummary `cbor:",omitempty"`
-	// LastExtension saves a stream one request. It is applied first, and stays in effect if only the head is stale.
-	LastExtension *ExtendUploadRequest `cbor:",omitempty"`
 	// Original is set if Head is a copy. Manifest then has the sources of that version, and the commit has no stream.
 	Original *Original `cbor:",omitempty"`
 }

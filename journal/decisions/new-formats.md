@@ -30,6 +30,8 @@ its lookup of a version with a manifest or a renewed segment, and names the upgr
 
 ## Extents
 
+[The writer](extent-writer.md) keeps the plaintext of uncommitted pieces, and not their shares as this section says.
+
 **An extent is a share that only grows, without holes.** Its whole state, on a server and in the catalog, is one length.
 
 | Option | Why not |

@@ -16,6 +16,8 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 )
 
 // auditExtents sends equal bytes as concurrent, failing and repeated parts of one upload, through two clients as through two gateways.
@@ -77,9 +79,8 @@ func (b *testbed) auditExtents() {
 		c.batch = []*writtenSegment{c.segments[id]}
 	}
 	c.addAdversaries(c.listChosenAdversaries()...)
-	for name, leakedRank := range c.measureLeakage() {
-		require.Zero(b, leakedRank, name)
-	}
+	c.runDataJob(repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{}))
+	c.requireSecrecy()
 }
 
 // decryptPart is decryptSegment for a part in extents. It omits the proofs between the pieces.

@@ -283,8 +283,8 @@ func TestStreamCommitChecksItsSources(t *testing.T) {
 		first := h.newStream("key", 2)
 		h.requireCode(errcode.OK, first.makeExtension())
 		second := h.newExtent(*first.GetUpload()).withRows(1)
+		h.requireCode(errcode.OK, second.makeExtension())
 		stale := h.makeStreamCommit(3*extentRowSize-5, first, second)
-		stale.Commit.LastExtension = &second.ExtendUploadRequest
 		clear(stale.Commit.Head.Acknowledgements[:3])
 		h.requireCode(errcode.Stale, stale)
 		require.Zero(t, h.requireCode(errcode.OK, h.makeStreamCommit(3*extentRowSize-5, first, second)).Version.PartCount)
@@ -297,8 +297,8 @@ func TestStreamCommitChecksItsSources(t *testing.T) {
 		errcode.Precondition:   func(request *catalog.CommitRequest) { request.Condition.IfNoneMatch = true },
 	} {
 		extent := h.newStream("key", 5)
+		h.requireCode(errcode.OK, extent.makeExtension())
 		mutation := h.makeStreamCommit(1, extent)
-		mutation.Commit.LastExtension = &extent.ExtendUploadRequest
 		change(mutation.Commit)
 		h.requireCode(expected, mutation)
 		h.advanceClock(time.Second)

@@ -87,7 +87,7 @@ func (r Request) Validate() error {
 	}
 	for name, values := range r.Query {
 		isMisspelled := slices.ContainsFunc(r.SelectorNames, func(selector string) bool {
-			return name != selector && strings.EqualFold(strings.NewReplacer("-", "", "_", "").Replace(name), selector)
+			return name != selector && strings.EqualFold(separatorRemover.Replace(name), selector)
 		})
 		if isMisspelled || isLimitingHeader(http.CanonicalHeaderKey(name)) || len(values) > 1 && slices.Contains(r.SelectorNames, name) {
 			return s3error.InvalidArgument.Errorf("The parameter %.80s is repeated, misspelled or the name of a header.", name)
@@ -116,3 +116,5 @@ func (r Request) validateAbsentContents() error {
 	}
 	return nil
 }
+
+var separatorRemover = strings.NewReplacer("-", "", "_", "")

@@ -10,13 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// prepareStreamCommit applies the request's last extension, checks its sources, and gives object its size and charge.
+// prepareStreamCommit checks the request's sources, and gives object its size and charge.
 func (t *Rules) prepareStreamCommit(request *catalog.CommitRequest, object *schema.ObjectRecord) (*schema.UploadRecord, error) {
-	if request.LastExtension != nil {
-		if err := t.ExtendUpload(request.LastExtension); err != nil {
-			return nil, err
-		}
-	}
 	stream, err := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record))
 	if err != nil {
 		return nil, err
