@@ -10,9 +10,9 @@ var independentMutants = map[string]mutant{
 	"token leaves are not hashed": newMutant("TestCluster/writes", `secret of the write token`, newEdit("internal/coding/segment/write_key.go",
 		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")),
 	"an upload ID hashes the metadata": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
-		newEdit("multipart.go", `"crypto/rand"`, "\"crypto/sha256\"\n\"fmt\""),
-		newEdit("multipart.go", "rand.Read(upload.ID[uploadTimeSize:])",
-			"digest := sha256.Sum256(fmt.Append(nil, upload, metadata))\ncopy(upload.ID[uploadTimeSize:], digest[:])"))),
+		newEdit("multipart.go", `"hash"`, "\"crypto/sha256\"\n\"fmt\"\n\"hash\""),
+		newEdit("multipart.go", "ID: upload.NewUploadID()}\n", "ID: upload.NewUploadID()}\nclear(upload.ID[7:])\n"+
+			"digest := sha256.Sum256(fmt.Append(nil, upload, metadata))\ncopy(upload.ID[7:], digest[:])\n"))),
 	"a refused request logs its MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/gateway.go",
 		`r.getAccessRecord(), getErrorName(err),`,
 		`r.getAccessRecord(), getErrorName(err)+map[bool]string{true: " " + r.Header.Get("Content-MD5")}[err != nil],`)),
