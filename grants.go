@@ -2,7 +2,6 @@ package coset
 
 import (
 	"context"
-	"errors"
 	"iter"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/grant/owner"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 type (
@@ -146,27 +144,4 @@ func (c *Client) findWriteScope(ctx context.Context, bucket, key string) (segmen
 		c.cluster.Catalog.ReportDenial(ctx, catalog.Access{Action: catalog.AuditWrite, Bucket: bucket, Key: key})
 	}
 	return segment.Scope{}, err
-}
-
-// runUnderGrant calls write, and ends it with ErrPermission once the grant of the request's Scope has ended. The first few servers
-// that refuse look like an outage, so write itself would retry until its timeout.
-func (c *Client) runUnderGrant(ctx context.Context, request writeRequest, write func(context.Context, writeRequest) error) error {
-	if request.Scope == (segment.Scope{}) {
-		return write(ctx, request)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	go func() {
-		question := catalog.EvidenceRequest{Recipient: c.cluster.Credentials.GetSelf().Name, Bucket: request.Bucket, Scope: request.Scope}
-		for wait.Sleep(ctx, grant.LeaseDuration) == nil {
-			if _, err := c.cluster.Catalog.GetEvidence(ctx, question); errors.Is(err, ErrPermission) {
-				cancel(err)
-			}
-		}
-	}()
-	err := write(ctx, request)
-	if cause := context.Cause(ctx); err != nil && !errors.Is(err, ErrOutcomeUnknown) && errors.Is(cause, ErrPermission) {
-		return cause
-	}
-	return err
 }

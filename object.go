@@ -114,6 +114,9 @@ func (c *Client) pinVersion(
 	}
 	v := &PinnedVersion{client: c, ctx: ctx, info: newObjectInfo(bucket, key, record.GetSelectedSummary()), record: record, version: version}
 	v.isMetadataOnly = options.MetadataOnly
+	if !c.CanRead(bucket) {
+		v.grant = c.watchGrant(ctx, catalog.EvidenceRequest{Bucket: bucket, Segment: record.Head.Descriptor.ComputeID()})
+	}
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	v.renewedAt = time.Now()

@@ -28,6 +28,8 @@ type PinnedVersion struct {
 	version *download.Version
 	// isMetadataOnly means that the audit log has a stat for this version, so its contents must not be read.
 	isMetadataOnly bool
+	// grant is nil unless the version is read under a prefix grant.
+	grant *grantWatch
 
 	mutex sync.Mutex
 	// renewal is nil once the PinnedVersion is closed.
@@ -70,6 +72,7 @@ func (v *PinnedVersion) checkRetention() {
 // Close unpins the version. Close its Readers too.
 func (v *PinnedVersion) Close() error {
 	closePrefetch(v.takePrefetch())
+	v.grant.stop()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.renewal != nil {

@@ -41,10 +41,20 @@ func (c *Client) GetRange(ctx context.Context, bucket, key string, offset, lengt
 func (r *Reader) GetInfo() ObjectInfo { return r.version.info }
 
 // Read implements io.Reader.
-func (r *Reader) Read(destination []byte) (int, error) { return r.reader.Read(destination) }
+func (r *Reader) Read(destination []byte) (int, error) {
+	if err := r.version.grant.getError(); err != nil {
+		return 0, err
+	}
+	return r.reader.Read(destination)
+}
 
 // WriteTo implements io.WriterTo. It saves the copy that Read makes.
-func (r *Reader) WriteTo(destination io.Writer) (int64, error) { return r.reader.WriteTo(destination) }
+func (r *Reader) WriteTo(destination io.Writer) (int64, error) {
+	if r.version.grant != nil {
+		destination = grantedWriter{destination, r.version.grant}
+	}
+	return r.reader.WriteTo(destination)
+}
 
 // WriteToAt writes the unread bytes to destination, from offset 0, with concurrent calls in any order.
 // It is faster than WriteTo if destination takes writes in parallel, as memory does and a buffered

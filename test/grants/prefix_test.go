@@ -56,7 +56,9 @@ func TestRecipientReadsOnlyItsPrefix(t *testing.T) {
 		}
 		f.addLab("other", "home:read").runCommand(5, "get genomes/A/old -")
 
+		// The retention of a later version opens no earlier one.
 		time.Sleep(2 * retention)
+		f.owner.runCommand(0, "put - genomes/A/old")
 		f.requireServed(75, f.listSegments("A/large")...)
 		f.requireServed(0, append(append(f.listSegments("AB/large"), f.listSegments("B/parts")...), kept...)...)
 		foreign := f.listSegments("AB/large")

@@ -30,6 +30,12 @@ func (f *fixture) requireAccessEnds(lifetime string, end func(id string)) {
 	defer version.Close()
 	_, err = version.ReadAt(make([]byte, 1), 0)
 	require.NoError(f, err)
+	f.owner.runCommand(0, "put - genomes/A/small")
+	buffered, err := f.visitor.client.Get(f.Context(), bucket, "A/small")
+	require.NoError(f, err)
+	defer buffered.Close()
+	_, err = buffered.Read(make([]byte, 1))
+	require.NoError(f, err)
 	input, inputWriter := io.Pipe()
 	putErrors := make(chan error)
 	go func() {
@@ -41,11 +47,15 @@ func (f *fixture) requireAccessEnds(lifetime string, end func(id string)) {
 	f.requireServed(75, segments...)
 
 	end(id)
+	endedAt := time.Now()
 	f.requireServed(0, segments...)
 	_, err = version.ReadAt(make([]byte, 1), largeSize-1)
 	require.ErrorIs(f, err, coset.ErrPermission)
 	require.NoError(f, inputWriter.Close())
 	require.ErrorIs(f, <-putErrors, coset.ErrPermission)
+	time.Sleep(time.Until(endedAt.Add(grant.LeaseDuration + time.Millisecond)))
+	_, err = buffered.WriteTo(io.Discard)
+	require.ErrorIs(f, err, coset.ErrPermission)
 	for _, command := range []string{"stat genomes/A/large", "ls genomes/A/", "put - genomes/A/new", "rm genomes/A/large"} {
 		f.visitor.runCommand(5, command)
 	}

@@ -23,7 +23,7 @@ import (
 // errNoGrant means that the lab has no grant that bears on the request. The caller then refuses it as for any other lab.
 var errNoGrant = errcode.New(errcode.Permission, "the lab has no grant for this access; ask the bucket's administrator for one")
 
-var errNoSegmentGrant = errcode.New(errcode.Permission, "no grant covers the segment; if the file is a copy or release 0.4.0 has written it, "+
+var errNoSegmentGrant = errcode.New(errcode.Permission, "no grant in force covers the segment; if coset grant list shows one, the file is a copy or from release 0.4.0: "+
 	"ask the bucket's administrator to repeat coset grant create")
 
 func isNoGrant(err error) bool {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
@@ -60,6 +61,9 @@ func describeAccess(request any) catalog.Access {
 	case *catalog.UploadReference:
 		return catalog.Access{Action: catalog.AuditStat, Bucket: request.Bucket, Key: request.Key}
 	case *catalog.EvidenceRequest:
+		if request.Segment != (segment.ID{}) {
+			return catalog.Access{Action: catalog.AuditRead, Bucket: request.Bucket}
+		}
 		return catalog.Access{Action: catalog.AuditWrite, Bucket: request.Bucket, Key: request.Key}
 	case *catalog.UnnamedRequest:
 		return catalog.Access{Action: catalog.AuditCreateGrant, Bucket: request.Bucket, Key: request.Prefix}

@@ -96,18 +96,33 @@ func (v *View) HasName(id segment.ID, key string, isInForce func(*grant.Name) bo
 	})
 }
 
-// IsInUse reports whether the segment id, which has a name statement for key, belongs to its current version, or may belong to one that a
-// read in progress has opened. Kept versions and unfinished uploads do not count otherwise.
+// IsInUse reports whether the segment id belongs to the current version of key, or to one that was current or pinned within retention.
+// It reads at most catalog.MaxListLimit earlier versions of each kind.
 func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration) bool {
+	hasSegment := func(head segment.ID, partList uint64) bool {
+		// The list of a version without a manifest has each part under its number.
+		var part schema.PartRecord
+		return head == id || partList != 0 && (v.LoadRecord(schema.MakeKey(schema.TablePart, partList, uint64(max(1, record.PartNumber))), &part) && part.ID == id ||
+			slices.Contains(slices.Collect(v.ScanListedSegments(partList)), id))
+	}
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
-	if object := v.FindObject(reference.Bucket, key); object != nil {
-		head := &v.RequireSegment(object.Head).Record
-		if object.Head == id || record.Upload != (catalog.UploadID{}) && head.Upload == record.Upload ||
-			head.Descriptor.IsCopy && slices.Contains(slices.Collect(v.ScanListedSegments(object.PartList)), id) {
+	if object := v.FindObject(reference.Bucket, key); object != nil && hasSegment(object.Head, object.PartList) {
+		return true
+	}
+	prefix, retiredCount := schema.MakeNamePrefix(schema.TableRetired, reference.Bucket, key), 0
+	for recordKey, retired := range ScanRecords[schema.RetiredRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
+		if hasSegment(schema.GetLastSegmentID(recordKey), retired.PartList) {
+			return true
+		} else if retiredCount++; retiredCount == catalog.MaxListLimit {
+			break
+		}
+	}
+	for object := range v.scanRecentlyUsedKeptVersions(reference, retention) {
+		if object != nil && hasSegment(object.Head, object.PartList) {
 			return true
 		}
 	}
-	return v.HasRetiredVersion(reference) || v.hasRecentlyUsedKeptVersion(reference, retention)
+	return false
 }
 
 // ListUnnamedSegments returns the segments of whole current versions that have no statement for their key which isNamed accepts.

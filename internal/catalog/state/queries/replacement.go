@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -34,17 +35,30 @@ func (v *View) HasRetiredVersion(key *catalog.KeyReference) bool {
 	return false
 }
 
-// hasRecentlyUsedKeptVersion reports true once it has read catalog.MaxListLimit entries, which bounds its time.
+// hasRecentlyUsedKeptVersion may also report true for a key with very many recent versions.
 func (v *View) hasRecentlyUsedKeptVersion(key *catalog.KeyReference, retention time.Duration) bool {
-	prefix, clock, entryCount := schema.MakeNamePrefix(schema.TableHistory, key.Bucket, key.Key), v.GetCounters().Clock, 0
-	for _, entry := range ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
-		if entry.KeptAt+catalog.MaxRetention < clock {
-			break
-		}
-		if entryCount++; entryCount == catalog.MaxListLimit ||
-			entry.Object != nil && max(entry.KeptAt+retention, v.RequireSegment(entry.Object.Head).ExtendedUntil) > clock {
-			return true
-		}
+	for range v.scanRecentlyUsedKeptVersions(key, retention) {
+		return true
 	}
 	return false
+}
+
+// scanRecentlyUsedKeptVersions yields the kept versions of key that were current, or pinned by a reader, within retention.
+// After catalog.MaxListLimit entries it yields nil and ends, which bounds its time.
+func (v *View) scanRecentlyUsedKeptVersions(key *catalog.KeyReference, retention time.Duration) iter.Seq[*schema.ObjectRecord] {
+	return func(yield func(*schema.ObjectRecord) bool) {
+		prefix, clock, entryCount := schema.MakeNamePrefix(schema.TableHistory, key.Bucket, key.Key), v.GetCounters().Clock, 0
+		for _, entry := range ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
+			if entry.KeptAt+catalog.MaxRetention < clock {
+				return
+			}
+			if entryCount++; entryCount == catalog.MaxListLimit {
+				yield(nil)
+				return
+			}
+			if entry.Object != nil && max(entry.KeptAt+retention, v.RequireSegment(entry.Object.Head).ExtendedUntil) > clock && !yield(entry.Object) {
+				return
+			}
+		}
+	}
 }
