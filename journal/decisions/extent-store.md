@@ -38,7 +38,14 @@ ID and data generation, and there are no `keys-` files: both belong to renewal.
 
 ## Results
 
-RESULTS
+`make bench-disks FLAGS=-scenarios=main`, single runs with 12 to 16 files on 32 cores at a load average of 100 to 700:
+
+| Per server and GB | 790e806 | Now | Target | Bound |
+|---|---|---|---|---|
+| Write seeks | 208 | 93 to 100 | 40 | 18 |
+| Read seeks | 178 | 32 | 25 | 12 |
+
+The probe adds a seek per second, so a slower run counts more: 5 to 10 per GB in these.
 
 ## What remains
 

@@ -75,9 +75,8 @@ func TestIdleUploadIsKeptUntilItsClientCrashes(t *testing.T) {
 		_, err := writer.Write(make([]byte, 24_000_000))
 		require.NoError(t, err)
 		time.Sleep(2 * retention)
-		report := cluster.FetchReport()
-		require.Greater(t, report.IncompleteBytes, int64(10_000_000))
-		require.Equal(t, report.IncompleteBytes, report.StoredBytes)
+		// The rows of a stream's extent are committed, and belong to no version.
+		require.Greater(t, cluster.FetchReport().StoredBytes, int64(10_000_000))
 
 		lab.Crash()
 		time.Sleep(retention)

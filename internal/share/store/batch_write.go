@@ -50,10 +50,16 @@ func (s *Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []Re
 	stagedWrites.SetLimit(maxParallelRangeCount)
 	var group commitGroup
 	var stagedIndexes []int
+	var groupBytes int64
+	maxGroupBytes := s.getMaxRepairLogBytes()
 	writes := make([]RangeWrite, len(ranges))
 	for index := range ranges {
 		write := &writes[index]
 		*write = s.newRepairWrite(&ranges[index])
+		if groupBytes += int64(len(write.Data)); groupBytes > maxGroupBytes {
+			s.commitGroup(&group)
+			groupBytes = int64(len(write.Data))
+		}
 		if write.order = order; ctx.Err() != nil {
 			write.setResult(false, context.Cause(ctx))
 		} else if !s.joinGroupIfWhole(&group, write, ranges[index].KeyBlock) {
@@ -160,11 +166,7 @@ func (s *Store) commitRepaired(own *repairCommit) error {
 		return own.err
 	}
 	defer releaseTurn()
-	maxLogBytes := min(maxRepairCommitBytes/2, s.getMaxLogSize())
-	if s.queue.HasClients() {
-		maxLogBytes = min(maxLogBytes, maxSharedLogBytes)
-	}
-	if group := s.repairCommits.takeGroup(own, maxLogBytes); group != nil {
+	if group := s.repairCommits.takeGroup(own, s.getMaxRepairLogBytes()); group != nil {
 		err := s.executeRepairCommits(group)
 		for _, commit := range group {
 			commit.err = err
@@ -172,6 +174,18 @@ func (s *Store) commitRepaired(own *repairCommit) error {
 		}
 	}
 	return own.err
+}
+
+// getMaxRepairLogBytes shrinks on a disk that is almost full, because a commit is refused as a whole.
+func (s *Store) getMaxRepairLogBytes() int64 {
+	byteCount := int64(maxRepairCommitBytes / 2)
+	if s.queue.HasClients() {
+		byteCount = maxSharedLogBytes
+	}
+	if space := s.monitor.GetSpace(); space.TotalBytes > 0 {
+		byteCount = min(byteCount, (space.FreeBytes-space.ReservedBytes)/4)
+	}
+	return byteCount
 }
 
 func (s *Store) executeRepairCommits(group []*repairCommit) error {
