@@ -20,7 +20,9 @@
 - [Erasing discarded disks by key rotation](disk-encryption.md)
 - [A model of hard disks below the system calls](disk-model.md)
 - [Failed, slow and full disks](disk-monitor.md)
+- [One queue in front of each disk](disk-queue.md)
 - [The entropy source](entropy.md)
+- [Extents on a share server](extent-store.md)
 - [The writer of extents](extent-writer.md)
 - [Repair on a link with a queue for each host](fair-links.md)
 - [Changing a running fleet](fleet-changes.md)
