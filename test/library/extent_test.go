@@ -19,6 +19,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -392,5 +393,28 @@ func TestNoExtentIsWrittenUntilTheUpgradeEnds(t *testing.T) {
 		version, err := cluster.Session.Catalog.Lookup(t.Context(), bucket, "parts")
 		require.NoError(t, err)
 		require.Equal(t, []bool{false, true}, []bool{version.Sources.Records[0].Descriptor.IsExtent, version.Sources.Records[1].Descriptor.IsExtent})
+	})
+}
+
+// Each power loss follows an acknowledgement at once, and finds the other parts at different steps.
+func TestPowerLossKeepsAcknowledgedParts(t *testing.T) {
+	runWithAppendLog(t, 5, func(t *testing.T, cluster *clustertest.Cluster, _ *appendLog) {
+		const partCount = 6
+		client := openClient(t, cluster, coset.Options{MemoryLimit: smallMemoryLimit, Timeout: 2 * time.Minute})
+		u := createTestUpload(t, client, "key", partCount, 20*rowSize)
+		cluster.SetDiskFault(memdisk.Fault{Delay: 5 * time.Millisecond}, "all")
+		results := make(chan error, partCount)
+		for index := range partCount {
+			go func() { results <- u.putPart(client, index) }()
+		}
+		for count := range partCount {
+			require.NoError(t, <-results)
+			if count%3 == 0 {
+				cluster.CutPowerAndDropWrites("all")
+				cluster.Start("all")
+			}
+		}
+		require.Positive(t, client.GetStatistics().RetryCount)
+		u.complete(client, client)
 	})
 }
