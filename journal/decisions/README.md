@@ -13,6 +13,7 @@
 - [Client writes: stragglers, retries and memory](client-writes.md)
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [One confirmed query](confirmed-query.md)
+- [Copies and renames without moving data](copies.md)
 - [A spare takes over a dead server's index](dead-servers.md)
 - [A throttle that yields only to its own delay](delay-controller.md)
 - [Two rules that protect live shares](deletion-and-reports.md)
@@ -36,6 +37,7 @@
 - [Late writes: the catalog refuses a mutation whose key has changed since it was sent](late-writes.md)
 - [The operate grant, and gateway keys that fail closed](least-privilege.md)
 - [Faults in a local cluster](local-cluster.md)
+- [Manifests: the catalog's records of extents, and their reader](manifests.md)
 - [A shorter manual](manual.md)
 - [When the source of a move erases its share](moved-shares.md)
 - [One set of formats for extents, repair, renewal, renames and grants](new-formats.md)

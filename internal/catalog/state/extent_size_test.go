@@ -9,8 +9,15 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
+
+func newNameProof() []byte {
+	proof := make([]byte, segment.NameProofSize)
+	_, _ = rand.Read(proof)
+	return proof
+}
 
 // measureFileRecords stores files of 1 GB in parts of 8 MiB, and returns the bytes per file of their lasting records and of the compacted database.
 func measureFileRecords(t testing.TB, fileCount int) (recordBytes, databaseBytes float64) {
@@ -36,6 +43,7 @@ func measureFileRecords(t testing.TB, fileCount int) (recordBytes, databaseBytes
 		extent := h.newExtent(upload)
 		_, _ = rand.Read(extent.Extent.Record.Descriptor.Nonce[:])
 		extent.id = extent.Extent.Record.Descriptor.ComputeID()
+		extent.Extent.NameProof = newNameProof()
 		var appended []catalog.AppendedPart
 		var parts []catalog.Part
 		for number := range partCount {
@@ -48,6 +56,7 @@ func measureFileRecords(t testing.TB, fileCount int) (recordBytes, databaseBytes
 		request.Head.Record.Upload, request.Manifest.Hint = upload.ID, make([]byte, hintLength)
 		_, _ = rand.Read(request.Head.Record.Descriptor.Nonce[:])
 		_, _ = rand.Read(request.Manifest.Hint)
+		request.Head.NameProof = newNameProof()
 		h.requireCode(errcode.OK, completion)
 	}
 	recordBytes, databaseBytes = measure()
@@ -56,8 +65,8 @@ func measureFileRecords(t testing.TB, fileCount int) (recordBytes, databaseBytes
 
 // TestRecordsOfALargeFileAreSmall bounds the catalog of 2 PB in files of 1 GB by 2 GB.
 func TestRecordsOfALargeFileAreSmall(t *testing.T) {
-	recordBytes, _ := measureFileRecords(t, 20)
-	require.Less(t, recordBytes, 1000.0)
+	_, databaseBytes := measureFileRecords(t, 100)
+	require.Less(t, databaseBytes, 1000.0)
 }
 
 func BenchmarkRecordsOfALargeFile(b *testing.B) {

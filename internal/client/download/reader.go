@@ -190,6 +190,8 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 	v, releaseSlot := r.version, r.admitOvercommit(batch)
 	defer releaseSlot()
 	defer r.releaseBytes(batch.shareBytes)
+	v.downloader.Budget.CountReadBytes(batch.shareBytes+batch.plaintextBytes, 0)
+	defer v.downloader.Budget.CountReadBytes(-batch.shareBytes-batch.plaintextBytes, batch.plaintextBytes)
 	defer func() { v.recordFailure(batch.err) }()
 	if load != nil && s == v.head {
 		batch.err = v.readWithTrailer(r.ctx, load, &batch.span)
@@ -279,6 +281,7 @@ func (r *Reader) releaseFirstBatch() {
 	batch := r.batches[0]
 	r.batches, r.isWaitingForPages = r.batches[1:], r.isWaitingForPages && batch.end != 0
 	batch.span.plaintext.Release()
+	r.version.downloader.Budget.CountReadBytes(0, -batch.plaintextBytes)
 	r.releaseBytes(batch.plaintextBytes)
 }
 

@@ -49,6 +49,10 @@ type Budget struct {
 	pieceTransferCount           atomic.Int64
 	// backoffEnd is the time before which no transfer waits for a full batch.
 	backoffEnd atomic.Int64
+	// fullBatchGrantTime is when a transfer last got one.
+	fullBatchGrantTime atomic.Int64
+	// See CountReadBytes.
+	fetchingBytes, unconsumedBytes atomic.Int64
 }
 
 // NewBudget returns a Budget of limitBytes, whose batch sizes follow the estimates of link.

@@ -11,10 +11,26 @@ import (
 const (
 	// Full batches may use maxFullBatchEighths/8 of the limit. The rest is for the transfers that do not wait.
 	maxFullBatchEighths = 7
-	// A wait of fullBatchTimeout suggests that slow callers hold the memory. No transfer then waits for fullBatchBackoff.
+	// After each fullBatchTimeout, a waiting transfer checks whether slow callers hold the memory. No transfer then waits for fullBatchBackoff.
 	fullBatchTimeout = time.Second
 	fullBatchBackoff = 10 * time.Second
+	// While the servers set the pace, a transfer waits for up to maxFullBatchWait: smaller batches would cost their disks more seeks,
+	// and so lengthen the queue. S3 clients give up after 30 s without a byte.
+	maxFullBatchWait = 15 * time.Second
 )
+
+// CountReadBytes adds to the reserved bytes of reads that wait for the servers, and to those that are decoded and wait for a caller.
+func (b *Budget) CountReadBytes(fetchingBytes, unconsumedBytes int64) {
+	b.fetchingBytes.Add(fetchingBytes)
+	b.unconsumedBytes.Add(unconsumedBytes)
+}
+
+// areCallersSlow reports whether the memory waits for callers, and not for the servers.
+func (b *Budget) areCallersSlow() bool {
+	isStalled := wait.GetMonotonicTime()-time.Duration(b.fullBatchGrantTime.Load()) >= fullBatchTimeout
+	significantBytes := b.limitBytes / guaranteedDivisor
+	return b.unconsumedBytes.Load() > significantBytes || isStalled && b.fetchingBytes.Load() < significantBytes
+}
 
 // WaitForFullBatch is for a long transfer with nothing in flight. If many transfers run, batches of their equal parts would
 // multiply the messages, so each waits in order for the memory of a full batch of at most maxRowCount rows. It returns the
@@ -27,15 +43,21 @@ func (b *Budget) WaitForFullBatch(ctx context.Context, maxRowCount int, bytesPer
 	}
 	signal := make(chan struct{}, 1)
 	reservation := &Reservation{Kind: fullBatchReservation, ByteCount: int64(rowCount) * bytesPerRow, Signal: signal}
-	if b.Request(reservation, false); !reservation.IsGranted() {
-		if wait.SleepUntilSignal(ctx, fullBatchTimeout, signal) == nil && !reservation.IsGranted() {
-			b.backoffEnd.Store(int64(wait.GetMonotonicTime() + fullBatchBackoff))
+	b.Request(reservation, false)
+	for deadline := wait.GetMonotonicTime() + maxFullBatchWait; !reservation.IsGranted() && wait.GetMonotonicTime() < deadline; {
+		if wait.SleepUntilSignal(ctx, fullBatchTimeout, signal) != nil {
+			break
 		}
-		if !reservation.IsGranted() {
-			b.Withdraw(reservation)
-			return 0
+		if !reservation.IsGranted() && b.areCallersSlow() {
+			b.backoffEnd.Store(int64(wait.GetMonotonicTime() + fullBatchBackoff))
+			break
 		}
 	}
+	if !reservation.IsGranted() {
+		b.Withdraw(reservation)
+		return 0
+	}
+	b.fullBatchGrantTime.Store(int64(wait.GetMonotonicTime()))
 	// The bytes are now an ordinary part of usedBytes.
 	b.queue.grantedBytes[fullBatchReservation].Add(-reservation.ByteCount)
 	return rowCount

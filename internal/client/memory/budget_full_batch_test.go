@@ -64,3 +64,17 @@ func TestStalledCallersCostOneTimeoutPerBackoff(t *testing.T) {
 		require.Equal(t, testRowCount, b.WaitForFullBatch(t.Context(), testRowCount, testBytesPerRow))
 	})
 }
+
+func TestWaitContinuesOnlyWhileTheServersSetThePace(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b, startTime := newContendedBudget(t), time.Now()
+		b.CountReadBytes(b.limitBytes/2, 0)
+		require.Zero(t, b.WaitForFullBatch(t.Context(), testRowCount, testBytesPerRow))
+		require.Equal(t, maxFullBatchWait, time.Since(startTime))
+		b.CountReadBytes(0, b.limitBytes/3)
+		for range 2 {
+			require.Zero(t, b.WaitForFullBatch(t.Context(), testRowCount, testBytesPerRow))
+		}
+		require.Equal(t, maxFullBatchWait+fullBatchTimeout, time.Since(startTime))
+	})
+}
