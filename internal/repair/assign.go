@@ -11,10 +11,13 @@ import (
 )
 
 const (
-	// efficientJobBytes is the size of a job, per share index, above which its messages cost no fewer cycles per byte.
+	// efficientJobBytes is the size of a global job, per share index. Twice as much would save a tenth of its cycles, but not fit in
+	// the default memory limit with one lane.
 	efficientJobBytes = 4 << 20
 	// maxMemoryPerJobByte exceeds what a participant reserves at one lane and a threshold of 12.
 	maxMemoryPerJobByte = 128
+	// localSizeFactor enlarges a local job, whose dealers send to fewer servers.
+	localSizeFactor = 2
 	// checkSizeFactor enlarges a check, which has about 4,000 messages at any size and holds only the ranges in memory.
 	checkSizeFactor = 8
 	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
@@ -49,6 +52,8 @@ func GetJobBytes(config *topology.Config, plan *Plan, memoryLimit int) int {
 		return min(legacyJobBytes, jobBytes)
 	case len(plan.Targets) == 0:
 		return checkSizeFactor * jobBytes
+	case plan.IsLocal():
+		return localSizeFactor * jobBytes
 	default:
 		return jobBytes
 	}

@@ -15,10 +15,12 @@ import (
 )
 
 // A coordinator starts callsPerInterval calls per callInterval. Otherwise a hundred participants would wake at once in each
-// phase, and their projections would reach the links as one burst.
+// phase, and their projections would reach the links as one burst. A job of minUnpacedBytes has much larger bursts, which the
+// throttle spreads, and the intervals would double its round trips.
 const (
 	callsPerInterval = 3
 	callInterval     = time.Millisecond
+	minUnpacedBytes  = 1 << 20
 )
 
 // JobError is the first failure of a job.
@@ -39,12 +41,15 @@ type Coordinator struct {
 	Client *transport.Client
 	// ObserveWait, if set, receives the waits that participants report. Its calls are not concurrent.
 	ObserveWait func(server topology.ServerID, wait Wait)
+
+	isUnpaced bool
 }
 
 // RunJob prepares job on all its participants, runs it and checks it. When it returns nil, every target has stored its
 // ranges, and the shares that these complete are durable. A failure is a *JobError or a *MismatchError, and aborts all
 // participants; a retry needs a new Job.
 func (c Coordinator) RunJob(ctx context.Context, job *Job) error {
+	c.isUnpaced = job.Plan.DataBytes >= minUnpacedBytes
 	participants := job.Plan.ListParticipants()
 	run, err := c.prepareJob(ctx, job, participants)
 	if err == nil {
@@ -188,7 +193,7 @@ func (c Coordinator) callParticipants(ctx context.Context, servers []topology.Se
 	defer cancel()
 	done := make(chan *transport.Call, len(servers))
 	for position, server := range servers {
-		if position > 0 && position%callsPerInterval == 0 {
+		if !c.isUnpaced && position > 0 && position%callsPerInterval == 0 {
 			// An ended context fails the remaining calls.
 			_ = wait.Sleep(ctx, callInterval)
 		}

@@ -27,15 +27,22 @@ func (c *campaign) runScrub(plan repair.Plan) {
 }
 
 func TestScrubRevealsNothing(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	c.addAdversaries(c.listChosenAdversaries()...)
 	for _, l := range c.views[:selectCount(2, len(c.views))] {
-		c.runScrub(c.drawScrubPlan(l.adversary))
+		plan := c.drawScrubPlan(l.adversary)
+		// All mask dealers but the last are the adversary's, if it has that many servers.
+		own := l.servers[:min(len(l.servers), c.config.RandomCount)]
+		others := slices.DeleteFunc(c.config.ListServers(), func(server topology.ServerID) bool { return slices.Contains(own, server) })
+		plan.Dealers = slices.Concat(own, others)[:len(plan.Dealers)]
+		c.runScrub(plan)
 	}
 	c.requireSecrecy()
 }
 
 func TestControlMaskNotDrawnForItsCheck(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 75 servers")
 	}
@@ -52,6 +59,7 @@ func TestControlMaskNotDrawnForItsCheck(t *testing.T) {
 // TestControlChallengeChosenByCoordinator removes the rule that ties masks to one challenge, by rewriting the run ID of each
 // message as it arrives. The coordinator then commits to two nonces, and gives zone 0 another challenge than the other zones.
 func TestControlChallengeChosenByCoordinator(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 75 servers")
 	}

@@ -18,6 +18,7 @@ import (
 
 // TestCluster audits whole servers and the client library. Zone 0 has two groups, so shares can move.
 func TestCluster(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 90 servers")
 	}

@@ -60,6 +60,7 @@ func (c *campaign) addFirstSlotsAdversary(name string, serverCount int) {
 }
 
 func TestControlNoBlinding(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
 	c.runRepair(c.newMovePlan())
@@ -67,6 +68,7 @@ func TestControlNoBlinding(t *testing.T) {
 }
 
 func TestControlLocalRepairWithoutBlinding(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(5), func() entropy.Source { return stuckSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
 	c.runRepair(c.newLocalPlan())
@@ -74,6 +76,7 @@ func TestControlLocalRepairWithoutBlinding(t *testing.T) {
 }
 
 func TestControlPadReusedByRetry(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(6), func() entropy.Source { return &replayingSource{} }).newEncodedCampaign(12)
 	c.addFirstSlotsAdversary("processing node", 1)
 	plan, reordered := c.newMovePlan(), slices.Concat(c.batch[1:], c.batch[:1])
@@ -85,6 +88,7 @@ func TestControlPadReusedByRetry(t *testing.T) {
 }
 
 func TestControlPadNotDrawnForItsJob(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
 	require.NoError(t, c.runJob(t.Context(), newJob(c.newLocalPlan(), c.batch)))
 	// This is the recording of a dealer that expands a seed, or that kept its pads from an earlier job.
@@ -95,6 +99,7 @@ func TestControlPadNotDrawnForItsJob(t *testing.T) {
 }
 
 func TestControlPadOnDisk(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
 	require.NoError(t, c.runJob(t.Context(), newJob(c.newMovePlan(), c.batch)))
 	c.waitUntilIdle()
@@ -105,6 +110,7 @@ func TestControlPadOnDisk(t *testing.T) {
 }
 
 func TestControlDealerThreshold6(t *testing.T) {
+	t.Parallel()
 	// The servers take their threshold from this configuration, while the stripes keep 12 random symbols.
 	config := identitytest.NewConfig(6)
 	config.RandomCount = 6
@@ -129,6 +135,7 @@ func measureWriteLeakage(t *testing.T, randomCount int, source entropy.Source) i
 }
 
 func TestControl6RandomSymbols(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, 6, measureWriteLeakage(t, 6, entropy.New(nil)))
 }
 
@@ -143,6 +150,7 @@ func (stuckAfterKeySource) Fill(p []byte) error {
 }
 
 func TestControlStuckEntropySource(t *testing.T) {
+	t.Parallel()
 	require.Equal(t, 12, measureWriteLeakage(t, 12, stuckAfterKeySource{}))
 }
 
@@ -156,6 +164,7 @@ func (c *campaign) runRepairWithOneLane() []topology.ServerID {
 // TestControlKeyPadAtThreshold12 takes what 16 servers learn of the stripes under the data pad, and
 // evaluates it for key stripes. The protocol is the same linear map whatever a stripe holds.
 func TestControlKeyPadAtThreshold12(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
 	c.addAdversaries(&adversary{name: "16 servers", servers: c.runRepairWithOneLane()})
 	_, leakedRank := c.forms[keySecret].measureLeakage(c.views[0].combinations)
@@ -166,6 +175,7 @@ func TestControlKeyPadAtThreshold12(t *testing.T) {
 // TestSharedFingerprintWouldLeakKey attacks a format that Coset does not use: one fingerprint over a share's
 // key symbols and its first data block, blinded by the data pad.
 func TestSharedFingerprintWouldLeakKey(t *testing.T) {
+	t.Parallel()
 	b := startFleet(t, identitytest.NewConfig(5), nil)
 	code, err := b.config.GetCode(b.config.Dimension)
 	require.NoError(t, err)

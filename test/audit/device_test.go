@@ -44,6 +44,7 @@ func startDevice(t *testing.T) (path string, byteCount *atomic.Int64) {
 
 // TestEntropyDevice shows that clients and servers draw their randomness at full length from a configured device.
 func TestEntropyDevice(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 75 servers")
 	}

@@ -57,6 +57,7 @@ func findOpaqueText(texts [][]byte, publicValues ...string) error {
 // TestFailureTexts runs each kind of job with each kind of damaged share. The coordinator, which is of another share index,
 // and the logs must learn only where the job failed.
 func TestFailureTexts(t *testing.T) {
+	t.Parallel()
 	config, recorded := repairtest.NewSmallConfig(5), newRecorder()
 	fleet := repairtest.NewFleet(t, config, repairtest.Options{
 		Tap:               recorded.recordMessage,

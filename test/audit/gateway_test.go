@@ -29,6 +29,7 @@ import (
 )
 
 // TestGatewayLogsAndMetrics shows that nothing which leaves the gateway, other than its S3 responses, depends on contents or metadata.
+// It replaces the standard streams of the process, so it does not run in parallel.
 func TestGatewayLogsAndMetrics(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts 75 servers")

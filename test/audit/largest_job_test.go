@@ -31,6 +31,7 @@ func (c *campaign) newGroupPlan() repair.Plan {
 // TestLargestJobs applies the exact analysis to a local and a global job of the largest size, with the most lanes. The production
 // code assigns the roles, and the adversaries are then chosen for them.
 func TestLargestJobs(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("analyses hundreds of megabytes")
 	}
@@ -55,6 +56,7 @@ func TestLargestJobs(t *testing.T) {
 
 // TestThirteenLanesRevealCiphertext demonstrates a stated limit: processing nodes need no dealer once they exceed the threshold.
 func TestThirteenLanesRevealCiphertext(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
 	c.batch = []*writtenSegment{c.storeRandomSegment(mostLanesDataBytes)}
 	plan := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})

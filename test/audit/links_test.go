@@ -23,6 +23,7 @@ func (c *campaign) newGroupAdversary(name string, serverCount int, slots ...int)
 // The proof for the files that release 0.4.0 repaired at threshold 6 needs more than P3: the links inside a group must show
 // nothing of their ends' shares, although each carries two words. Every server of the group has a word in these jobs.
 func TestLinksInsideGroupShowNoShare(t *testing.T) {
+	t.Parallel()
 	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
 	c.batch = []*writtenSegment{c.storeRandomSegment(mostLanesDataBytes)}
 	c.addAdversaries(

@@ -40,7 +40,7 @@ func (r nonceRecorder) Read(p []byte) (int, error) {
 	if n <= 32 {
 		nonces.Store(string(p[:n]), n == len(repair.Nonce{}))
 	} else if n == segment.WriteSeedSize {
-		writeSeeds.Store([segment.WriteSeedSize]byte(p), nil)
+		recordWriteSeed([segment.WriteSeedSize]byte(p))
 	}
 	return n, err
 }

@@ -30,6 +30,7 @@ func (c *campaign) drawRelays(plan *repair.Plan) []topology.ServerID {
 
 // The adversary has every server of its share indexes, and so their relays and the holders of all placements.
 func TestRelaysWithEverySetOfIndexes(t *testing.T) {
+	t.Parallel()
 	c := startSmallCampaign(t, 10, false, runRandomRepairs)
 	require.Positive(t, c.counts["jobs with relays"])
 	var adversaries []*adversary
@@ -50,6 +51,7 @@ func TestRelaysWithEverySetOfIndexes(t *testing.T) {
 
 // With all relays, trunks show the key's pad only at the indexes whose relays are in their groups. Here each group has one relay.
 func TestRelaysHideKeyFromTrunksOfPlacement(t *testing.T) {
+	t.Parallel()
 	for hasRelays, expectedRank := range map[bool]int{false: 1, true: 0} {
 		c := startSmallCampaign(t, 20, true, func(c *campaign) {
 			var plan repair.Plan
@@ -73,6 +75,7 @@ func TestRelaysHideKeyFromTrunksOfPlacement(t *testing.T) {
 
 // The audit must follow the sums that relays send, of pads and of masks: with those of all helpers, the blinded values show the key.
 func TestControlTappedRelayLinks(t *testing.T) {
+	t.Parallel()
 	for _, isScrub := range []bool{false, true} {
 		t.Run(fmt.Sprintf("scrub=%t", isScrub), func(t *testing.T) {
 			var plan repair.Plan

@@ -95,7 +95,7 @@ var ruleMutants = map[string]mutant{
 	"rule: no client writes format 1": newLeakMutant("TestRuleWriteTokens/format_1",
 		newEdit("internal/coding/segment/write_key.go", "\tif !descriptor.IsSigned {\n", "\tif !descriptor.IsSigned {\nif true { return nil }\n")),
 	"rule: every range has a token": newLeakMutant("TestRuleWriteTokens/later_range",
-		newEdit("internal/share/shareservice/write.go", "write.Token); err != nil {", "write.Token); err != nil && write.Offset == 0 {")),
+		newEdit("internal/share/shareservice/write.go", "mode == store.WaitAsNeeded); err != nil {", "mode == store.WaitAsNeeded); err != nil && write.Offset == 0 {")),
 
 	"rule: a token names its server": newRefusalMutant("share/shareservice", "TestWriterCertificateCannotAddShareWithoutToken",
 		newEdit("internal/coding/segment/write_key.go", "[]byte{byte(server.Group), byte(server.Group >> 8), server.Slot}", "[]byte{server.Slot}")),

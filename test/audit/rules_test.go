@@ -356,6 +356,7 @@ func TestRuleMemberWaitsForAllMasks(t *testing.T) {
 
 // A server and the writer's certificate add a zero share to a segment, which then helps to rebuild that server's share.
 func TestRuleWriteTokens(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 30 servers")
 	}

@@ -13,6 +13,7 @@ import (
 // TestSmallCodeWithDealersThatShareTrunks audits the plans for a cluster in which no group is without a receiver, so
 // that a trunk exposes several words. The threshold of 2 covers one server and one trunk.
 func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
+	t.Parallel()
 	c := startSmallCampaign(t, 5, true, func(c *campaign) {
 		for variation := range uint64(3) {
 			plan := c.newSmallGroupPlan()
@@ -26,6 +27,7 @@ func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
 
 // Until the upgrade has ended, plans have the form of release 0.4.0, whose coordinators also forward the sums.
 func TestSmallCodeWithLegacyPlans(t *testing.T) {
+	t.Parallel()
 	config := newTinyConfig(11, true)
 	config.CatalogFormat = 4
 	c := runSmallCampaign(t, config, func(c *campaign) {

@@ -86,6 +86,7 @@ func (s failingSource) Fill(p []byte) error {
 
 // TestRealSizes audits files of many batches, writes that fail or are retried, and the scheduler's repair of such files.
 func TestRealSizes(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("starts 90 servers")
 	}

@@ -59,6 +59,7 @@ func (c *campaign) requireNoLeakage(adversaries []*adversary) {
 }
 
 func TestSmallCodeWithEveryServerSet(t *testing.T) {
+	t.Parallel()
 	c := startSmallCampaign(t, 5, false, runRandomRepairs)
 	servers := c.config.ListServers()
 	var counts [secretKindCount]int
@@ -97,6 +98,7 @@ func (c *campaign) isLargestSetBelowDimension(indexes mrlrc.ShareSet) bool {
 }
 
 func TestSmallCodeWithTrunks(t *testing.T) {
+	t.Parallel()
 	c := startSmallCampaign(t, 11, true, runRandomRepairs)
 	var observers []adversary
 	for _, server := range c.config.ListServers() {

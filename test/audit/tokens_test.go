@@ -15,8 +15,17 @@ import (
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 )
 
-// writeSeeds holds the results of crypto/rand that could be the seed of a segment.WriteKey and that match no segment yet.
-var writeSeeds sync.Map
+// writeSeeds holds the results of crypto/rand that could be the seed of a segment.WriteKey, in the order of their reads.
+var writeSeeds struct {
+	mutex sync.Mutex
+	seeds [][segment.WriteSeedSize]byte
+}
+
+func recordWriteSeed(seed [segment.WriteSeedSize]byte) {
+	writeSeeds.mutex.Lock()
+	defer writeSeeds.mutex.Unlock()
+	writeSeeds.seeds = append(writeSeeds.seeds, seed)
+}
 
 // writeKeys maps the ID of a segment to its recomputed *segment.WriteKey.
 var writeKeys sync.Map
@@ -40,12 +49,14 @@ func (b *testbed) removeWriteKeyValues(values map[string]string) {
 	}
 }
 
+// findWriteKey tries the newest seeds first, because each trial takes 300 hashes.
 func (b *testbed) findWriteKey(s *writtenSegment) {
-	servers := b.listHolders(s)
-	for seed := range writeSeeds.Range {
-		if key := segment.DeriveWriteKey(seed.([segment.WriteSeedSize]byte), s.descriptor, servers); key.GetDescriptor() == s.descriptor {
+	writeSeeds.mutex.Lock()
+	servers, seeds := b.listHolders(s), writeSeeds.seeds
+	writeSeeds.mutex.Unlock()
+	for _, seed := range slices.Backward(seeds) {
+		if key := segment.DeriveWriteKey(seed, s.descriptor, servers); key.GetDescriptor() == s.descriptor {
 			writeKeys.Store(s.id, key)
-			writeSeeds.Delete(seed)
 			return
 		}
 	}
@@ -54,6 +65,7 @@ func (b *testbed) findWriteKey(s *writtenSegment) {
 // TestControlShareWithoutToken puts zero shares into the stores of a group outside the placement, as a server that
 // checked no write token would. With 13 such helpers, the target receives the share of the 14th.
 func TestControlShareWithoutToken(t *testing.T) {
+	t.Parallel()
 	const exposedSlot = 1
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
 	s, outsiders := c.batch[0], c.config.ListGroupServers(c.config.ListZoneGroups(0)[1])

@@ -13,6 +13,7 @@ import (
 
 // TestTrunks audits the repair participants of 40 groups, where trunks count as links.
 func TestTrunks(t *testing.T) {
+	t.Parallel()
 	if !*isFull {
 		t.Skip("starts 600 servers; TestSmallCodeWithTrunks is the short form")
 	}
@@ -50,6 +51,7 @@ func TestTrunks(t *testing.T) {
 // TestTrunksCanRevealDegradedKey demonstrates a stated limit. The helpers deal the key pad to each other, so
 // the 6 trunks between the 4 groups of a repair at k = 40 show all of it. The payload stays hidden from them.
 func TestTrunksCanRevealDegradedKey(t *testing.T) {
+	t.Parallel()
 	if !*isFull {
 		t.Skip("part of the full audit")
 	}

@@ -56,6 +56,23 @@ func TestRepairFinishesWithoutOneLiar(t *testing.T) {
 	}
 }
 
+// With all lanes every server of a helping group is a processing node, and no check names one that lies.
+func TestRepairWithAllLanesFinishesWithoutLyingProcessor(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		f.objects["lanes"] = clienttest.GenerateData("lanes", 500_000*(f.config.Dimension-f.config.RandomCount))
+		clienttest.PutData(f.t, f.client, "lanes", f.objects["lanes"])
+		f.WaitUntilHealthy()
+		f.liars.AddLiar(getServer(3, 1), repairtest.WrongSums)
+		f.rebuildServers("g02")
+		f.WaitUntilHealthy()
+		require.Len(f.t, f.liars.ListActiveLiars(), 1)
+		f.Stop("g03")
+		clienttest.RequireObjects(f.t, f.client, f.objects)
+		require.Zero(f.t, f.client.GetStatistics().RecoveryCount, "a rebuilt share is wrong")
+	})
+}
+
 func TestRepairFinishesWithoutWrongShare(t *testing.T) {
 	runFixture(t, selectCode, func(f *fixture) {
 		f.plantWrongShares(getServer(3, 1))

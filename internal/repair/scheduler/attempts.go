@@ -28,6 +28,8 @@ const (
 	maxUnlocatedCount = 4
 	// maxUnexplainedCount is the number of failures after which redrawUnexplainedRoles acts, unless a round has failed before.
 	maxUnexplainedCount = 6
+	// streamMismatchDuration is how long stream.mismatchCount lowers the lanes of later batches.
+	streamMismatchDuration = 10 * time.Minute
 	// attemptDelay, doubled after each attempt up to maxAttemptDelay, separates two attempts.
 	attemptDelay    = 10 * time.Millisecond
 	maxAttemptDelay = 500 * time.Millisecond
@@ -56,6 +58,9 @@ func (s *Scheduler) getRetryState(run *batchRun) planner.RetryState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	current := *run.retryState
+	if time.Since(run.stream.mismatchTime) < streamMismatchDuration {
+		current.MismatchCount = max(current.MismatchCount, run.stream.mismatchCount)
+	}
 	if current.Variation = run.stream.variation; run.Kind != planner.Rebuild {
 		// The scrub counts the accusations of each job, and removes the holders itself.
 		current.Accusations = planner.FailureCounts{}
@@ -205,6 +210,10 @@ func (s *Scheduler) handleMismatch(run *batchRun, job *repair.Job, mismatch *rep
 	run.round.hasWrongHolder = run.round.hasWrongHolder || len(mismatch.WrongHolders) > 0
 	if len(mismatch.Rejecters) >= len(job.Plan.Targets) {
 		return false
+	}
+	if 2*len(mismatch.Rejecters) > len(job.Plan.Targets) {
+		// A processing node could otherwise spare one target in each round, and keep its lane.
+		run.stream.mismatchCount, run.stream.mismatchTime = state.MismatchCount, time.Now()
 	}
 	run.stream.variation, run.retryState.Rejecters = state.Variation, slices.Concat(run.retryState.Rejecters, mismatch.Rejecters)
 	return true

@@ -37,6 +37,9 @@ type stream struct {
 	// variation is that of the last job that succeeded after a failure, so that later ones avoid the same servers.
 	variation uint64
 	crashes   crashWindow
+	// mismatchCount is that of the last job which most of its targets, but not all, have rejected.
+	mismatchCount int
+	mismatchTime  time.Time
 }
 
 // batchRun is the execution of one batch. Its first failure cancels ctx.
