@@ -94,7 +94,7 @@ func (p *validPlan) resolveMaskDealers() error {
 	}
 	e, handlers := newExposure(p.config, p.Plan), slices.Concat(p.Dealers, p.Collectors)
 	for position, handler := range handlers {
-		if e.addHandler(handler); position >= p.config.RandomCount && position >= e.getThreshold() {
+		if e.addHandler(handler); position >= e.getThreshold() {
 			p.maskDealers = handlers[:position+1]
 			return nil
 		}

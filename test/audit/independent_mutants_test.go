@@ -31,8 +31,8 @@ var independentMutants = map[string]mutant{
 			"var own [projectionBytes]byte\nsubtle.XORBytes(own[:], outcome.Projections, a.masks[:])\n"+
 				"outcome.Failure += fmt.Sprintf(\" (own projections %x)\", own)\noutcome.Projections = slices.Concat("))),
 	"a scrub has 12 mask dealers": newMutant("TestScrubRevealsNothing", unexplainedOrLeaked, newEdit("internal/repair/dealers.go",
-		"position >= p.config.RandomCount && position >= e.getThreshold() {",
-		"position >= p.config.RandomCount && position >= e.getThreshold() || len(p.Targets) == 0 && position+1 == p.config.RandomCount {")),
+		"position >= e.getThreshold() {",
+		"position >= e.getThreshold() || len(p.Targets) == 0 && position+1 == p.config.RandomCount {")),
 }
 
 func init() { maps.Copy(mutants, independentMutants) }

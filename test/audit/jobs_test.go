@@ -40,12 +40,12 @@ func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
 	return repair.Coordinator{Client: c.getNode(slices.Concat(job.Plan.Targets, job.Plan.Helpers)[0]).Client}.RunJob(ctx, job)
 }
 
-// completeJob rebuilds the batch's shares from offset on. On a busy machine a connection can time out, so it
+// completeJob rebuilds the batch's shares from offset on. On a busy machine a connection or a prepared job can time out, so it
 // retries as the scheduler does, and calls handleFailure after each failed attempt.
 func (c *campaign) completeJob(plan repair.Plan, offset int64, handleFailure func()) {
 	for attemptCount := 1; ; attemptCount++ {
 		err := c.runJob(c.Context(), newJobFromOffset(plan, c.batch, offset))
-		if !errors.Is(err, errcode.ErrUnavailable) || attemptCount == maxAttemptCount {
+		if !errors.Is(err, errcode.ErrUnavailable) && !errors.Is(err, errcode.ErrNotFound) || attemptCount == maxAttemptCount {
 			require.NoError(c, err)
 			return
 		}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"testing"
 	"time"
 
@@ -106,9 +107,16 @@ func (b *testbed) getHolder(id topology.ServerID) *server.Server {
 	return b.cluster.GetServer(b.cluster.Session.Catalog.GetCachedMap().GetHolder(id))
 }
 
+// largeFleetSlots limits the fleets of the default code that run at once. Each makes 3,000 handshakes within a job's start timeout.
+var largeFleetSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/12))
+
 // startFleet starts repair participants and stores without a catalog, which allows any code parameters.
 // newSource, if set, replaces each server's entropy source and its health tests.
 func startFleet(t *testing.T, clusterConfig *topology.Config, newSource func() entropy.Source) *testbed {
+	if clusterConfig.Shape == topology.NewConfig(nil).Shape {
+		largeFleetSlots <- struct{}{}
+		t.Cleanup(func() { <-largeFleetSlots })
+	}
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), config: clusterConfig}
 	fleet := repairtest.NewFleet(t, clusterConfig, repairtest.Options{
 		Tap: b.recordMessage,

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"unicode/utf8"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,9 +31,11 @@ func recordWriteSeed(seed [segment.WriteSeedSize]byte) {
 // writeKeys maps the ID of a segment to its recomputed *segment.WriteKey.
 var writeKeys sync.Map
 
-// removeWriteKeyValues removes from values each nonce and write token that a recorded seed and public values determine.
+// removeWriteKeyValues removes from values each nonce, write token and signature of a name that a recorded seed and public values determine.
 // The derivation has no other input, so those values are independent of the file.
 func (b *testbed) removeWriteKeyValues(values map[string]string) {
+	// The names stay among the values.
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(values)), func(value string) bool { return !utf8.ValidString(value) })
 	for id, s := range b.allSegments {
 		if _, isPresent := values[string(s.descriptor.Nonce[:])]; !isPresent {
 			continue
@@ -44,6 +47,9 @@ func (b *testbed) removeWriteKeyValues(values map[string]string) {
 			delete(values, string(s.descriptor.Nonce[:]))
 			for index := range s.shares {
 				delete(values, string(key.(*segment.WriteKey).GetWriteToken(index)))
+			}
+			for _, name := range names {
+				delete(values, string(key.(*segment.WriteKey).SignName(name)))
 			}
 		}
 	}
