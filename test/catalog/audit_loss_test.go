@@ -129,6 +129,8 @@ func TestOnlyARepeatedLookupWaitsForNoSync(t *testing.T) {
 		client, otherClient := lab.OpenSession().Catalog, cluster.NewLab(clustertest.LabOptions{}).OpenSession().Catalog
 		waitsForSync := func(client *catalogclient.Client) bool {
 			defer time.Sleep(time.Second)
+			// The voters commit at multiples of 250 ms, which also ends the wait.
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second + time.Millisecond)))
 			startTime := time.Now()
 			_, err := client.Lookup(t.Context(), clustertest.Bucket, "key")
 			require.NoError(t, err)

@@ -48,10 +48,12 @@ func (s *Service) registerRecentReplacement() {
 		})
 }
 
-// After a lookup on a read loop has needed a sync, or has taken slowLookupTime, the next offloadedLookupCount lookups get goroutines.
+// After a lookup on a read loop has taken slowLookupTime, probably for the disk, the next slowOffloadCount lookups get goroutines.
+// After one that has to wait, and so runs twice, the next waitingOffloadCount do.
 const (
-	slowLookupTime       = 300 * time.Microsecond
-	offloadedLookupCount = 16
+	slowLookupTime      = 300 * time.Microsecond
+	slowOffloadCount    = 16
+	waitingOffloadCount = 4
 )
 
 // registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
@@ -67,11 +69,12 @@ func (s *Service) registerStampedLookup() {
 		}
 		startTime := time.Now()
 		response, err := handler(expired, request)
-		if err != nil || time.Since(startTime) > slowLookupTime {
-			offloadCount.Store(offloadedLookupCount)
-		}
 		if err != nil {
+			offloadCount.Store(waitingOffloadCount)
 			err = transport.ErrWouldBlock
+		}
+		if time.Since(startTime) > slowLookupTime {
+			offloadCount.Store(slowOffloadCount)
 		}
 		return response, err
 	}
