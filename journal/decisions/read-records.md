@@ -38,3 +38,23 @@ Three alternating runs against 0.4.0, [in the manual](../../docs/benchmarks.md#h
 and their flushes 2.7 times. The runs compare whole releases, so other changes may contribute. Voters whose logs do not wait behind their share disks would remove most of the latter; that is untested.
 
 A second effect was found by reading. A client calls a voter near if its calls take under 7 ms, which now includes the sync. On hard disks no voter is then near, and the client no longer asks its own site first.
+
+## Repetitions
+
+At full size the voters' disks were 94% busy at 300 ranges/s: a group commit syncs without a pause at any rate above one record per sync.
+
+| Option | Verdict |
+|---|---|
+| Copies in memory only | A power loss of all sites would lose who has read a file |
+| Overlap the sync with the fetch | Hides nothing for a cached version, whose fetch is already beside the lookup, and leaves the disks as busy |
+| Pause between syncs | On paper it frees half of the disk, for 7 ms more per lookup. The spool has one request in the disk's queue, so it already yields to a backlog. Not built |
+| Copies on servers that are no voters | Six further connections and 12 seeks per read |
+| **No sync for a repetition** | Chosen. The caller has the segment IDs under a committed record already, and could fetch without any lookup |
+
+A repetition is still recorded. What a power loss of all voters can now take is the count of the last 250 ms, and the log then shows the same disclosure at most 30 s earlier.
+Ranges, parts of a download and pages of a listing are repetitions. The first read of a version by a lab pays as before, so 9,000 labs that read distinct files gain nothing.
+
+Repetitions run on the connection's read loop again. The voters commit at the same multiples of 250 ms, and the leader no longer takes their batches one at a time, so they share the log's syncs.
+
+A query with ReadIndex now sends its record to the other voters, and waits for a quorum. Copies from the client would have saved that round trip, but would record requests that fail.
+Nearness is now judged by the transit time, which excludes the sync, or by the configured zone.
