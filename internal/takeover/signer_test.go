@@ -45,6 +45,9 @@ func runWithLyingSpares(t *testing.T, test func(t *testing.T, cluster *clusterte
 }
 
 func TestSpareGetsNoSecondIndexAfterEveryDiskHasBeenReplaced(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts every group again")
+	}
 	runWithLyingSpares(t, func(t *testing.T, cluster *clustertest.Cluster, request func(int, uint8) error) {
 		cluster.Kill("g03s07")
 		time.Sleep(gracePeriod / 2)

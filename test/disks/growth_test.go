@@ -20,6 +20,9 @@ func (f *spaceFixture) countShares(server topology.ServerID) int64 {
 }
 
 func TestAddedGroupsTakeHalfOfTheOnlyPlacement(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs 10 groups for virtual minutes")
+	}
 	runSpaceFixture(t, 5, func(f *spaceFixture) {
 		objects := clienttest.PutObjects(f.t, f.client, "key", 40, 20_000)
 		f.AddGroups(5)
@@ -51,6 +54,9 @@ func TestFullServerGetsItsSharesAfterItsGroupHasGivenDataAway(t *testing.T) {
 }
 
 func TestDrainEndsAlthoughOneServerOfItsTargetFills(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs 10 groups for virtual minutes")
+	}
 	runSpaceFixture(t, 11, func(f *spaceFixture) {
 		f.drainGroup(5)
 		f.drainGroup(10)

@@ -15,7 +15,7 @@ import (
 
 // The deaths include coordinators, catalog voters, and second deaths 10, 20 and 50 s after the first of their groups.
 func TestTenDeathsHealWithoutAnOperator(t *testing.T) {
-	runFixture(t, 10, func(f *fixture) {
+	runLongFixture(t, 10, func(f *fixture) {
 		deaths := []string{"g00s00", "g00s14", "g06s13", "g02s05", "g06s01", "g03s14", "g03s00", "g09s07", "g02s08", "g09s03"}
 		placements, stopLoad := f.fetchMap().Placements, f.startLoad(500*time.Millisecond)
 		for index, server := range deaths {
@@ -41,7 +41,7 @@ func TestTenDeathsHealWithoutAnOperator(t *testing.T) {
 }
 
 func TestTwoSimultaneousDeathsHealBeforeTheGroupMoves(t *testing.T) {
-	runFixture(t, 6, func(f *fixture) {
+	runLongFixture(t, 6, func(f *fixture) {
 		placements := f.fetchMap().Placements
 		f.CutPower("g00s00", "g00s01")
 		assert.NotEqual(f.t, f.waitForSpare("g00s00", 2*gracePeriod), f.waitForSpare("g00s01", 2*gracePeriod))
@@ -51,7 +51,7 @@ func TestTwoSimultaneousDeathsHealBeforeTheGroupMoves(t *testing.T) {
 }
 
 func TestSpareSucceedsAFailedDiskAndThenADeadSpare(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		f.SetDiskFault(memdisk.Fault{Err: assert.AnError}, "g01s04")
 		first := f.waitForSpare("g01s04", 3*gracePeriod)
 		f.requireAllShares()
@@ -63,7 +63,7 @@ func TestSpareSucceedsAFailedDiskAndThenADeadSpare(t *testing.T) {
 }
 
 func TestSparesKeepTheirSlotsThroughAPowerLossAndAnEmptyDisk(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		f.Kill("g01s04", "g02s14")
 		spare := f.waitForSpare("g01s04", 2*gracePeriod)
 		f.waitForSpare("g02s14", gracePeriod)
@@ -85,7 +85,7 @@ func TestSparesKeepTheirSlotsThroughAPowerLossAndAnEmptyDisk(t *testing.T) {
 }
 
 func TestNoSpareIsUsedForAShortOrPlannedOutageOrWithoutTheRegistry(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		f.Kill("g01s04")
 		time.Sleep(gracePeriod * 3 / 4)
 		f.Start("g01s04")

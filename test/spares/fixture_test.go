@@ -27,9 +27,17 @@ type fixture struct {
 	objects map[string][]byte
 }
 
+// runLongFixture is runFixture for a test that -short skips.
+func runLongFixture(t *testing.T, groupCount int, test func(f *fixture)) {
+	if testing.Short() {
+		t.Skip("runs a cluster for virtual minutes")
+	}
+	runFixture(t, groupCount, test)
+}
+
 func runFixture(t *testing.T, groupCount int, test func(f *fixture)) {
 	t.Parallel()
-	options := clustertest.Options{GroupCount: groupCount, SpareCount: 2, Timing: topology.Timing{GracePeriod: gracePeriod}}
+	options := clustertest.Options{GroupCount: groupCount, SpareCount: 2, Timing: topology.Timing{GracePeriod: gracePeriod, Retention: time.Second}}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		f := &fixture{Cluster: cluster, t: t, client: clienttest.Open(t, cluster, coset.Options{})}
 		f.objects = clienttest.PutObjects(t, f.client, "old", 12, 30_000)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/admin/health"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -17,7 +18,7 @@ func (f *fixture) waitForPrimary(server string) {
 }
 
 func TestPrimaryGetsItsSlotBackUnderLoad(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		stopLoad := f.startLoad(time.Second)
 		var spares []topology.ServerID
 		for _, outage := range []struct{ begin, end func(...string) }{
@@ -40,7 +41,7 @@ func TestPrimaryGetsItsSlotBackUnderLoad(t *testing.T) {
 }
 
 func TestEmptyPrimaryWaitsWhileItsGroupNeedsTheSpare(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		f.Wipe("g03s07")
 		spare := f.waitForSpare("g03s07", 2*gracePeriod)
 		f.WaitUntilHealthy()
@@ -58,7 +59,7 @@ func TestEmptyPrimaryWaitsWhileItsGroupNeedsTheSpare(t *testing.T) {
 }
 
 func TestRemovedSpareLosesItsSlot(t *testing.T) {
-	runFixture(t, 5, func(f *fixture) {
+	runLongFixture(t, 5, func(f *fixture) {
 		f.Kill("g03s07")
 		spare := f.waitForSpare("g03s07", 2*gracePeriod)
 		f.WaitUntilHealthy()
@@ -73,5 +74,21 @@ func TestRemovedSpareLosesItsSlot(t *testing.T) {
 		assert.NotEqual(f.t, spare, f.waitForSpare("g03s07", 2*gracePeriod))
 		f.requireAllShares()
 		assert.ErrorContains(f.t, f.GetFailure(spare), "has no spare")
+	})
+}
+
+func TestStandbyErasesDeletedFiles(t *testing.T) {
+	runFixture(t, 5, func(f *fixture) {
+		f.Kill("g03s07")
+		spare := f.waitForSpare("g03s07", 2*gracePeriod)
+		f.WaitUntilHealthy()
+		f.Launch("g03s07")
+		f.waitForPrimary("g03s07")
+		f.requireAllShares()
+		require.EqualValues(f.t, len(f.objects), f.GetServer(spare).Store.GetUsage().ShareCount)
+		for key := range f.objects {
+			require.NoError(f.t, f.client.Delete(f.t.Context(), clustertest.Bucket, key))
+		}
+		f.WaitUntil(gracePeriod, "the spare has no share", func() bool { return f.GetServer(spare).Store.GetUsage().ShareCount == 0 })
 	})
 }

@@ -1,0 +1,48 @@
+package catalog_test
+
+import (
+	"bytes"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/backup"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+func TestSpareServesAgainAfterARestoreFromBeforeItsTakeover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts the cluster twice")
+	}
+	t.Parallel()
+	options := clustertest.Options{SpareCount: 1, Timing: topology.Timing{GracePeriod: 10 * time.Second}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		f := &fixture{T: t, Cluster: cluster, client: clienttest.Open(t, cluster, coset.Options{}), contents: map[string][]byte{}}
+		f.putObjects("first", "second")
+		file, dead := f.writeBackup(), topology.ServerID{Group: 2, Slot: 14}
+		f.Kill(dead.String())
+		f.WaitUntilHealthy()
+
+		var restoreFile bytes.Buffer
+		restore, err := backup.WriteRestoreFile(f.Context(), f.Session, &restoreFile, bytes.NewReader(file), nil)
+		require.NoError(t, err)
+		require.NotContains(t, restore.Voters, dead, "a spare is no voter")
+		f.Kill(clustertest.AllServers)
+		for _, server := range f.GetConfig().ListServers() {
+			require.NoError(t, f.GetDisk(server).GetFiles().RemoveAll(path.Join(clustertest.DataDirectory, consensus.DatabaseDirectoryName)))
+		}
+		installRestoreFile(t, cluster, restore.Voters, restoreFile.Bytes())
+		machines := slices.DeleteFunc(f.ResolveTargets(clustertest.AllServers), func(id topology.ServerID) bool { return id == dead })
+		f.Start(clustertest.FormatTargets(machines...)...)
+		f.WaitUntilHealthy()
+		require.Equal(t, topology.NewSpareID(2, 0), *f.FetchReport().FindServer(dead).Spare)
+		f.requireContents()
+	})
+}
