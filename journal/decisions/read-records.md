@@ -54,7 +54,14 @@ At full size the voters' disks were 94% busy at 300 ranges/s: a group commit syn
 A repetition is still recorded. What a power loss of all voters can now take is the count of the last 250 ms, and the log then shows the same disclosure at most 30 s earlier.
 Ranges, parts of a download and pages of a listing are repetitions. The first read of a version by a lab pays as before, so 9,000 labs that read distinct files gain nothing.
 
-Repetitions run on the connection's read loop again. The voters commit at the same multiples of 250 ms, and the leader no longer takes their batches one at a time, so they share the log's syncs.
+Repetitions run on the connection's read loop again. The voters commit at the same multiples of 250 ms, and the leader gathers their batches for 40 ms, so they share the log's syncs.
+In virtual time, with syncs of 13 ms, zones 20 ms apart, and a lab in each zone that repeats 15 lookups/s, one run:
+
+| Version | Syncs per voter and second: log; spool | Lookup p50; p99 in ms |
+|---|---|---|
+| 0.4.0 | 17; 0 | 20; 21 |
+| 0.5.0 | 18; 47 | 38; 47 |
+| Now | 7; 0 | 20; 21 |
 
 A query with ReadIndex now sends its record to the other voters, and waits for a quorum. Copies from the client would have saved that round trip, but would record requests that fail.
 Nearness is now judged by the transit time, which excludes the sync, or by the configured zone.

@@ -25,6 +25,8 @@ const (
 	// commitDelay is the longest that a voter collects records before it commits them, and copyDelay how long it waits for another to do so.
 	commitDelay = 250 * time.Millisecond
 	copyDelay   = 2 * time.Second
+	// gatherDelay is the time after a multiple of commitDelay until which the leader waits for the batches of distant voters.
+	gatherDelay = 40 * time.Millisecond
 	// batchSize bounds the time for which one batch delays other commands.
 	batchSize = 1024
 	// maxPendingCount is the number of uncommitted records at which a voter refuses further reads.
@@ -209,6 +211,11 @@ func (l *Log) ObserveCommit(record *catalog.AuditRecord, id catalog.CallID) {
 func (l *Log) StartProposal(ctx context.Context, records []catalog.AuditRecord, ids []catalog.CallID) (
 	newRecords []catalog.AuditRecord, newIDs []catalog.CallID, finish func(), err error,
 ) {
+	if delay := gatherDelay - getCommitPhase(); delay > 0 {
+		if err := wait.Sleep(ctx, delay); err != nil {
+			return nil, nil, nil, err
+		}
+	}
 	ids, keys := append(slices.Clone(ids), make([]catalog.CallID, len(records)-len(ids))...), make([]matchKey, len(records))
 	for index := range records {
 		keys[index] = newMatchKey(&records[index], ids[index])
@@ -249,6 +256,9 @@ func (l *Log) StartProposal(ctx context.Context, records []catalog.AuditRecord, 
 	}, nil
 }
 
+// getCommitPhase returns the time since the last multiple of commitDelay on the wall clock.
+func getCommitPhase() time.Duration { return time.Duration(time.Now().UnixNano()) % commitDelay }
+
 // Run writes the spool and commits the entries until ctx ends. It then tries to commit all that remain.
 func (l *Log) Run(ctx context.Context) {
 	var writer sync.WaitGroup
@@ -260,8 +270,7 @@ func (l *Log) Run(ctx context.Context) {
 		select {
 		case <-l.commitSignal:
 			// All voters commit at the same instants, so that their batches share the syncs of the catalog's log.
-			delay := commitDelay - time.Duration(time.Now().UnixNano())%commitDelay
-			if wait.Sleep(ctx, delay) == nil && l.commitEntries(ctx, time.Now()) > 0 {
+			if wait.Sleep(ctx, commitDelay-getCommitPhase()) == nil && l.commitEntries(ctx, time.Now()) > 0 {
 				wait.SendSignal(l.commitSignal)
 			}
 		case <-ctx.Done():
