@@ -65,3 +65,7 @@ In virtual time, with syncs of 13 ms, zones 20 ms apart, and a lab in each zone 
 
 A query with ReadIndex now sends its record to the other voters, and waits for a quorum. Copies from the client would have saved that round trip, but would record requests that fail.
 Nearness is now judged by the transit time, which excludes the sync, or by the configured zone.
+
+The CPU time of a 4 KB read has not returned to that of 0.4.0. With 200 objects, 256 readers and a load average near 200, one run each, it was 3.2 ms in 0.4.0, 3.8 in 0.5.0 and 3.7 now, of which
+the voters took 1.0, 1.5 and 1.3. In a voter's profile the records and their copies are now 5%, the key's history 4%, and the rest of the lookup 22%. A cache of the answers since the last applied entry
+could remove most of the last two for popular keys. It was not built.
