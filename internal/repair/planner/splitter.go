@@ -11,6 +11,9 @@ import (
 // A share of at most a job's bytes over wholeShareDivisor is never divided, so that its target stores it with one write.
 const wholeShareDivisor = 4
 
+// pageBytes aligns the end of a divided range. The rows of an extent start at a page of its file, so no page has two writers.
+const pageBytes = 4 * segment.BlockSize
+
 // Splitter divides the segments of a batch into the ranges of jobs, in the order of the holders' disks. A key block stays with
 // the data that follows it there.
 type Splitter struct{ remaining []shareRange }
@@ -45,7 +48,7 @@ func NewJobSplitter(ranges *repair.Ranges) *Splitter {
 func (s *Splitter) IsEmpty() bool { return len(s.remaining) == 0 }
 
 // TakeJob removes the ranges of one job from splitters, which must not all be empty, in ascending order of position.
-// It returns all of them, and those of each splitter. jobBytes is the most per share index, and must cover two blocks.
+// It returns all of them, and those of each splitter. jobBytes is the most per share index, and must cover two pages.
 func TakeJob(jobBytes int64, splitters ...*Splitter) (all *repair.Ranges, parts []repair.Ranges) {
 	all, parts = &repair.Ranges{}, make([]repair.Ranges, len(splitters))
 	for len(all.Items) < repair.MaxItemCount {
@@ -61,7 +64,7 @@ func TakeJob(jobBytes int64, splitters ...*Splitter) (all *repair.Ranges, parts 
 		next := &splitters[first].remaining[0]
 		item := next.Item
 		if freeBytes := jobBytes - all.ByteCount; item.Length > freeBytes {
-			end := segment.KeyBlockSize + (item.Offset+freeBytes-segment.KeyBlockSize)/segment.BlockSize*segment.BlockSize
+			end := segment.KeyBlockSize + (item.Offset+freeBytes-segment.KeyBlockSize)/pageBytes*pageBytes
 			if item.Length <= jobBytes/wholeShareDivisor || end-item.Offset < segment.BlockSize {
 				break
 			}

@@ -87,9 +87,11 @@ func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *plann
 // planJob plans the attempt that follows failureCount failed ones.
 func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount int, current planner.RetryState) (*repair.Job, error) {
 	var rotation int
-	priority := throttle.Priority{StartNanoseconds: time.Now().UnixNano()}
+	var priority throttle.Priority
 	s.withLock(func() {
-		rotation = run.stream.jobCount
+		// The disks take jobs in this order, so no two may be equal.
+		s.lastStartNanoseconds = max(s.lastStartNanoseconds+1, time.Now().UnixNano())
+		rotation, priority.StartNanoseconds = run.stream.jobCount, s.lastStartNanoseconds
 		if run.stream.jobCount++; run.FollowsRebuild {
 			priority.RiskLevel = throttle.GetRiskLevel(math.MaxInt)
 		}

@@ -89,8 +89,9 @@ type Scheduler struct {
 	memberChangeTime time.Time
 	streams          map[streamKey]*stream
 	// localRuns holds the local batches that have ranges without a job. lastLocalJobTime is when the last job took some.
-	localRuns        []*batchRun
-	lastLocalJobTime time.Time
+	localRuns            []*batchRun
+	lastLocalJobTime     time.Time
+	lastStartNanoseconds int64
 	// lastReplacementTime is when the scrub last found a wrong unverified share in this group.
 	lastReplacementTime time.Time
 	// lastFullTimes holds, by slot, when a member was last full.

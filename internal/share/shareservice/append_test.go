@@ -32,7 +32,9 @@ func TestEveryAppendNeedsItsTokenAndValidArguments(t *testing.T) {
 			_, err := cluster.Session.Transport.Call(t.Context(), servers[0], shareapi.Append.NewMessage(&request, share[start:end]))
 			return err
 		}
-		getDetails := func() shareapi.ShareDetails { return shareservice.GetShareDetails(cluster.GetServer(servers[0]).Store, id) }
+		getDetails := func() shareapi.ShareDetails {
+			return shareservice.GetShareDetails(cluster.GetServer(servers[0]).Store, id)
+		}
 
 		write := shareapi.WriteRequest{Descriptor: key.GetDescriptor(), ShareLength: int64(len(share)), Token: key.GetWriteToken(0)}
 		_, err = cluster.Session.Transport.Call(t.Context(), servers[0], shareapi.Write.NewMessage(&write, share))

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +24,9 @@ const (
 	// in the log, for which their writes wait.
 	maxRepairCommitBytes = 64 << 20
 	maxSharedLogBytes    = 8 << 20
+	// A commit of files costs 6 seeks, however many it has. So the writebacks of jobs that are up to fileCommitDelay younger go first, and
+	// their files can join it. An order is a time in nanoseconds.
+	fileCommitDelay = time.Second
 	// maxParallelRangeCount bounds the goroutines of a batch, each of which may wait for a commit.
 	maxParallelRangeCount = 256
 )
@@ -161,7 +165,11 @@ func (s *Store) commitRepaired(own *repairCommit) error {
 	s.repairCommits.mutex.Lock()
 	s.repairCommits.pending = append(s.repairCommits.pending, own)
 	s.repairCommits.mutex.Unlock()
-	releaseTurn, err := s.queue.AcquireTurn(ctx, own.order)
+	order := own.order
+	if len(own.files) > 0 {
+		order += fileCommitDelay.Nanoseconds()
+	}
+	releaseTurn, err := s.queue.AcquireTurn(ctx, order)
 	if err != nil {
 		return own.err
 	}
