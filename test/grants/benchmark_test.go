@@ -27,15 +27,13 @@ import (
 var (
 	labCount   = flag.Int("labs", 9000, "labs of BenchmarkLookup, each of which signs and receives grants")
 	grantCount = flag.Int("grants", 100_000, "grants of BenchmarkLookup")
-	roundTrip  = flag.Duration("round-trip", 0, "of the clients of BenchmarkLookup")
 )
 
 const (
 	keyCount = 2000
 	// readerCount labs make the lookups. As recipients, they have the grants for all keys.
-	readerCount     = 8
-	roundCount      = 9
-	lookupsPerRound = 1000
+	readerCount = 8
+	roundCount  = 9
 )
 
 func formatLab(index int) string { return fmt.Sprintf("lab-%04d", index) }
@@ -57,7 +55,7 @@ func openCatalog(cluster *clustertest.Cluster, host *clustertest.Lab, name, gran
 // createGrants gives the first keyCount grants to the readers, and spreads the others over all labs.
 func createGrants(b *testing.B, cluster *clustertest.Cluster) {
 	var labs errgroup.Group
-	labs.SetLimit(32)
+	labs.SetLimit(128)
 	for signer := range *labCount {
 		labs.Go(func() error {
 			client, sign, closeClient := openCatalog(cluster, cluster.Administrator, formatLab(signer), bucket+":admin")
@@ -81,9 +79,9 @@ func createGrants(b *testing.B, cluster *clustertest.Cluster) {
 }
 
 // BenchmarkLookup compares the median latency of sequential lookups, in alternating rounds. The disks and the network are in memory,
-// so without -round-trip only processor time counts, and the ratios are upper bounds.
+// so without a round trip only processor time counts.
 //
-//	go test ./test/grants -run '^$' -bench Lookup -benchtime 1x -timeout 30m [-round-trip 20ms]
+//	go test ./test/grants -run '^$' -bench Lookup -benchtime 1x -timeout 30m
 func BenchmarkLookup(b *testing.B) {
 	plain, granted := clustertest.Start(b, clustertest.Options{}), clustertest.Start(b, clustertest.Options{})
 	for _, cluster := range []*clustertest.Cluster{plain, granted} {
@@ -99,6 +97,16 @@ func BenchmarkLookup(b *testing.B) {
 		require.NoError(b, puts.Wait())
 	}
 	createGrants(b, granted)
+	// Without a restart, only the smaller catalog would still be in its memtable.
+	for _, cluster := range []*clustertest.Cluster{plain, granted} {
+		cluster.Stop(clustertest.AllServers)
+		cluster.Start(clustertest.AllServers)
+	}
+	compareLookups(b, plain, granted, 20*time.Millisecond, 100)
+	compareLookups(b, plain, granted, 0, 1000)
+}
+
+func compareLookups(b *testing.B, plain, granted *clustertest.Cluster, roundTrip time.Duration, lookupsPerRound int) {
 	cases := []struct {
 		cluster      *clustertest.Cluster
 		name, grants string
@@ -107,7 +115,7 @@ func BenchmarkLookup(b *testing.B) {
 	}{{cluster: plain, name: "baseline", grants: bucket + ":read"}, {cluster: granted, name: "holder", grants: bucket + ":read"}, {cluster: granted, name: "recipient", grants: "home:read"}}
 	for index := range cases {
 		c := &cases[index]
-		host := c.cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: *roundTrip / 2}})
+		host := c.cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2}})
 		for reader := range readerCount {
 			client, _, closeClient := openCatalog(c.cluster, host, fmt.Sprint(c.name, "-", reader), c.grants)
 			b.Cleanup(closeClient)
@@ -130,11 +138,11 @@ func BenchmarkLookup(b *testing.B) {
 			medians[index] = slices.Sorted(slices.Values(latencies[index]))[lookupsPerRound/2]
 			cases[index].ratios = append(cases[index].ratios, float64(medians[index])/float64(medians[0]))
 		}
-		b.Logf("round %d: baseline %v, holder %v, recipient %v", round+1, medians[0], medians[1], medians[2])
+		fmt.Printf("round trip %v, round %d: baseline %v, holder %v, recipient %v\n", roundTrip, round+1, medians[0], medians[1], medians[2])
 	}
 	for _, c := range cases[1:] {
 		slices.Sort(c.ratios)
-		b.ReportMetric(c.ratios[roundCount/2], c.name+"-median-ratio")
-		b.ReportMetric(c.ratios[roundCount-1], c.name+"-worst-ratio")
+		b.ReportMetric(c.ratios[roundCount/2], fmt.Sprint(c.name, "-median-ratio-", roundTrip))
+		b.ReportMetric(c.ratios[roundCount-1], fmt.Sprint(c.name, "-worst-ratio-", roundTrip))
 	}
 }
