@@ -46,15 +46,38 @@ A writer may ask for the summary of a key that is absent or that its own lab wro
 
 ## Measurements
 
-MEASUREMENTS
+`go test ./test/grants -run '^$' -bench Lookup -benchtime 1x -timeout 30m`: 100,000 grants that 9,000 labs have signed, against a catalog without any, in 9 alternating rounds. Disks and network are in memory,
+and the 32 cores were shared with other heavy work. Each of the 2,000 keys has its own grant and signer. The target is a ratio of 1.10.
+
+| Median latency of a lookup, over the baseline | Median round | Worst round |
+|---|---|---|
+| By the certificate, round trip of 20 ms | 1.01 | 1.02 |
+| By the certificate, no round trip | 1.04 | 1.06 |
+| By a recipient, 20 ms; most lookups are a voter's first use of that grant and signer | 1.10 | 1.12 |
+| By a recipient, no round trip | 1.09 | 1.32, in the first round |
+
+Without the voters' cache of grants, a check took 230 µs of processor time, against 160 µs for the lookup itself, and a recipient's ratio was 1.20 in every round (10,000 grants, no round trip). The cache helps only from the second use.
+
+| On 75 processes, same machine, 3 runs | By the certificate | By a recipient |
+|---|---|---|
+| Read of 300 MB: servers' CPU-seconds | 2.8 to 3.9 | 3.6 to 4.7 |
+| 384 reads of distinct 4 KB files in 8 s: the same, idle work included | 16 to 17 | 32 to 36 |
+| Their median latency, on a saturated machine | 21 to 32 ms | 156 to 350 ms |
+
+So small files are costly for a recipient: each of 54 servers asks two voters about each segment. `grant revoke` took 0.4 s.
 
 ## Wrong guesses
 
-- A write whose grant was revoked should fail on the servers' refusals. It ended after the first three, which look like an outage, and retried until its timeout. The client now asks the catalog every 2 s.
+- A write whose grant was revoked should fail on the servers' refusals. It ended after the first three, which look like an outage, and retried until its timeout. The client now asks the catalog every second.
+- A revoked `get` into a slow pipe went on for 6 s, from its read-ahead. The same question now ends that.
+- Any version of a key in its retention opened every segment with that name, also one that had been moved out of the prefix. The voters now check that the segment is one of that version's.
+- A server kept the first expiry that it heard for a revocation, so a lying catalog could have made it forget the administrator's. It keeps the latest.
+- Opening a trailer by itself fails for a head with parts. Only the upgrade test, with files of 790e806, showed that.
 
 ## Not done
 
 - A recipient cannot read unfinished uploads, so only the gateway that began its multipart upload can complete it, as for a write-only lab.
 - What a client of 790e806 writes after `grant create` stays unreadable for recipients until that command is repeated. The error says so.
 - A share server asks per segment, also for the 250 stored parts of an old file. A question per version would need a second kind of evidence.
+- A server takes at most a million revocations. A lying catalog or an administrator of several buckets can fill that, and `grant revoke` then exits with 4.
 - `--to` accepts a name that no lab has, because enrolment is offline.

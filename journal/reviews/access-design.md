@@ -28,12 +28,11 @@ The core holds: signed names for the scope, voters only for freshness, and revoc
 | A hash tree of names; statements in the reader's requests | The server fetches its own evidence, so the read path of clients is unchanged |
 | A check before each commit of the gateway | The check every second meets the 5 s |
 
-## Not built yet
+## The other parts
 
 | Part | Finding |
 |---|---|
 | Copies | A recipient that writes a head with binding digests makes the owner decode another key's segments under a name in the prefix. Until servers check a head's sources, readers must refuse a copy that has a scope, and a copier must not sign names for it |
-| Copies | A segment has one name statement. A copy into a prefix needs a list of them, and `IsInUse` must follow references |
 | Locks | "A lying leader can still delete a locked version" is weaker than compliance mode suggests, and belongs in the manual |
 | Locks | The median of a majority is right with one wrong clock only if the leader's samples are fresh. Old samples err early, which is safe for expiry, but shortens a default retention |
 | Locks | A prefix grant's `write` must not set a date or a hold, or a guest makes data undeletable |

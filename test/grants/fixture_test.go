@@ -45,8 +45,13 @@ type fixture struct {
 }
 
 func runWithFixture(t *testing.T, test func(f *fixture)) {
+	runWithOptions(t, clustertest.Options{}, test)
+}
+
+func runWithOptions(t *testing.T, options clustertest.Options, test func(f *fixture)) {
 	t.Parallel()
-	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: retention}}, func(t *testing.T, cluster *clustertest.Cluster) {
+	options.Timing.Retention = retention
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		f := &fixture{T: t, Cluster: cluster}
 		f.owner, f.visitor = f.addLab("owner", bucket+":admin"), f.addLab("visitor", "home:admin")
 		test(f)

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/client/upload"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -165,6 +166,18 @@ func TestGrantNamesTheSegmentsOfAnEarlierRelease(t *testing.T) {
 		require.NoError(f, f.owner.writeSegment("B/secret", segment.Scope{}, func(request *catalog.CommitRequest) { request.Key, request.Head.NameProof = "A/planted", nil }))
 		require.Contains(f, f.owner.runCommand(1, "grant create genomes/A --to visitor --actions read --expires 1h"), "genomes/A/planted")
 		f.requireServed(0, f.listSegments("A/planted")...)
+	})
+}
+
+func TestGrantCoversFilesFromBeforeTheEndOfTheUpgrade(t *testing.T) {
+	runWithOptions(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(f *fixture) {
+		expected := map[string][]byte{"A/parts": f.owner.putParts("A/parts"), "A/large": f.owner.putLarge("A/large")}
+		require.Contains(f, f.owner.runCommand(1, "grant create genomes/A --to visitor --actions read --expires 1h"), "upgrade")
+		f.visitor.runCommand(5, "put - genomes/A/new")
+		f.requireServed(0, f.listSegments("A/parts")...)
+		f.EndUpgrade()
+		f.createGrant("A", "read", "1h")
+		clienttest.RequireObjects(f, f.visitor.client, expected)
 	})
 }
 

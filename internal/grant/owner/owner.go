@@ -98,14 +98,7 @@ func (o *Owner) signName(id segment.ID, key string) catalog.SegmentName {
 
 // nameCopy is NameSources for the current version of key. It skips one that has ended since the listing.
 func (o *Owner) nameCopy(ctx context.Context, bucket, key string) error {
-	var version *download.Version
-	err := o.runWithTimeout(ctx, func(ctx context.Context) error {
-		record, err := o.Catalog.Lookup(ctx, bucket, key)
-		if err == nil {
-			version, err = o.Downloader.OpenVersion(bucket, key, record)
-		}
-		return err
-	})
+	version, _, err := o.openVersion(ctx, bucket, key)
 	if err == nil {
 		err = o.NameSources(ctx, version, bucket, key)
 	}
@@ -154,10 +147,30 @@ func (o *Owner) openSegment(ctx context.Context, bucket, key string, record cata
 		binding.Role = segment.RolePart
 	}
 	version, err := o.Downloader.OpenSegment(bucket, binding, record)
+	// The trailer of a head with parts is valid only together with their list.
+	if record.PartNumber == 0 && record.Upload != (catalog.UploadID{}) {
+		var head segment.ID
+		if version, head, err = o.openVersion(ctx, bucket, key); errors.Is(err, errcode.ErrNotFound) || err == nil && head != record.Descriptor.ComputeID() {
+			return errcode.ErrVersionExpired
+		}
+	}
 	if err == nil {
 		_, err = version.ReadTrailer(ctx)
 	}
 	return err
+}
+
+// openVersion returns the current version of key, and the ID of its head.
+func (o *Owner) openVersion(ctx context.Context, bucket, key string) (version *download.Version, head segment.ID, err error) {
+	err = o.runWithTimeout(ctx, func(ctx context.Context) error {
+		record, err := o.Catalog.Lookup(ctx, bucket, key)
+		if err == nil {
+			head = record.Head.Descriptor.ComputeID()
+			version, err = o.Downloader.OpenVersion(bucket, key, record)
+		}
+		return err
+	})
+	return version, head, err
 }
 
 // RevokeGrant returns nil once the grant works nowhere, and neither a restore nor a lying leader can bring it back.
