@@ -83,7 +83,7 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
 	}
 	if !variant.IsPaced {
-		options.ServerSettings["repair_cpu_share"] = 1.0
+		options.ServerSettings = map[string]any{"repair_cpu_share": 1.0}
 	}
 	if variant.HasHooks {
 		options.Executable = built.faultNode
