@@ -54,7 +54,8 @@ A gateway that serves s5cmd's ranges of 8 MiB spends its time as follows, in one
 |---|---|---|---|---|---|---|
 | 20% | 19% | 15% | 10% | 8% | 3% | 25% |
 
-Three quarters of the copies are inside and below `crypto/tls`. The rest is the gateway's block, which lets a stalled download release its batch. Neither was changed.
+Three quarters of the copies are inside and below `crypto/tls`. The rest is the gateway's block, which lets a stalled download release its batch. Neither was changed, so the target of 3 CPU-seconds per GB is not met.
+At a load average of 300 on 32 cores, three reads of 1 GB took 4.8 to 5.7 CPU-seconds, and 5.0 to 5.3 with 790e806. Only AES-GCM with VAES, which Go's library lacks, promises much.
 
 ## Failures and wrong guesses
 
@@ -66,4 +67,5 @@ Three quarters of the copies are inside and below `crypto/tls`. The rest is the 
 
 - The first read of a region needs three seeks on each server: the head, the extent's key block and the rows. A stored part needed two. Later reads of the version need one.
 - A file of over about 3.5 GB in parallel parts exceeds the hint, and one of over 1,400 parts has pages. Its first region read takes one or two more round trips than in 0.4.0.
+- A part is padded to whole rows. A read of 4 KB from parts of 5 KB takes 67 KB, as from any large file, where it took 19 KB.
 - A rewrite keeps the charge of the dead rows that it drops.

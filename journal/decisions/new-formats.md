@@ -1,6 +1,6 @@
 # One set of formats for extents, repair, renewal, renames and grants
 
-This is a design on paper. Figures are computed unless they say otherwise. `docs/formats.md` describes what is built. [A check on paper](../reviews/new-formats-check.md) gives the reason for many of the rules.
+This is a design on paper. Figures are computed unless they say otherwise. `docs/formats.md` describes what is built, and the entries on [manifests](manifests.md) and [copies](copies.md) say where that differs. [A check on paper](../reviews/new-formats-check.md) gives the reason for many of the rules.
 
 ## Problem
 
