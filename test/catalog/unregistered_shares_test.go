@@ -68,7 +68,8 @@ func TestPurgeWaitsForFailedUploadButNotForRunningOne(t *testing.T) {
 		f.runCommand(3, "rm", "--purge", bucket+"/other")
 		require.NotZero(t, f.countHeldShares(clustertest.AllServers))
 		lab.Crash()
-		f.runCommand(3, "rm", "--purge", bucket+"/patient")
+		// The catalog knows the stream's extent, so the purge ends it.
+		require.Contains(t, f.runCommand(0, "rm", "--purge", bucket+"/patient"), "1 unfinished uploads")
 		require.Zero(t, f.countHeldShares(clustertest.AllServers))
 	})
 }
