@@ -1,5 +1,7 @@
 # Direct or forwarded aggregation
 
+[Lanes](repair-lanes.md) have replaced this. Commit 790e806 has the code.
+
 Both shapes send 4 masked values across groups per rebuilt share. Direct sends all 4 into the target group; forwarded passes one
 value through the helping groups, at the price of 3 more hops per job.
 

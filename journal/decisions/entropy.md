@@ -23,6 +23,11 @@ A test compares each draw with the reference ChaCha20 under the key that the ker
 The cipher object keeps a copy of the key and has no method that erases it, so `reflect` zeroes it. Copies in registers and on the stack
 are overwritten only by later calls.
 
+## AVX-512
+
+With [lanes](repair-lanes.md), entropy was 12% of a server's rebuild, and we built the rejected option after all: 70 lines of assembly compute 16 blocks at once, at 3.5 to 4.6 GB/s. They skip the final transposition,
+which permutes the bytes of each KiB, and erase the registers. A test compares every byte with the reference, which answers the objection. Other processors keep the AEAD.
+
 ## The device
 
 It is XORed in at full length. The health tests see the raw device bytes, because after the XOR even a stuck device would pass them.

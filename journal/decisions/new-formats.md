@@ -216,7 +216,7 @@ and the fields that a generation adds to the store's records.
 
 - An intruder who kept a server's key can sign a successor too. The first recorded successor wins, and the other must raise an alert. That needs its own proof with renewal. Each peer must also store every server's newest key count, or a leader
   that withholds the successor keeps the old key valid.
-- Servers of 790e806 do not know repair with lanes. If the old protocol is deleted, an upgrade must go by whole groups, local repair works on both sides, and global repair waits for new servers. The upgrade test must show that the rolling restart ends.
+- Servers of 790e806 do not know repair with lanes. Settled: [global plans keep their form](repair-lanes.md#the-upgrade) until the upgrade has ended.
   [The proof of lanes](../reviews/lanes-proof.md) has the rules for plans, and shows that renewal needs the extractor.
 - Pieces hold 8 MiB of the budget while they fill, and 14.5 MiB once encoded. One that arrives early must also stay until the file's MD5 has reached it. Whether that costs the main job's mix is a measurement; smaller pieces change no format.
 - An append also commits the file system's journal. At 2 seeks per flush, a client with 4 parts of 5 MiB in flight costs 95 seeks per GB, against the target of 40.

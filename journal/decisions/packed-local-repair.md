@@ -1,5 +1,7 @@
 # Packed local repair
 
+[Lanes](repair-lanes.md) have replaced this. Commit 790e806 has the code and, in `docs/secrecy.md`, the proof.
+
 ## Problem
 
 Servers die weekly, and repairing one cost 84 bytes sent and 463 CPU-seconds per rebuilt GB. Fifteen dealers yielded 3 pads, and a processing
