@@ -42,16 +42,19 @@ ID and data generation, and there are no `keys-` files: both belong to renewal.
 
 | Per server and GB | 790e806 | Now | Target | Bound |
 |---|---|---|---|---|
-| Write seeks | 208 | 93 to 100 | 40 | 18 |
-| Read seeks | 178 | 32 | 25 | 12 |
+| Write seeks | 208 | 69; 93 to 100 with two syncs per round of parts | 40 | 18 |
+| Read seeks | 178 | 32 and 40 | 25 | 12 |
 
-The probe adds a seek per second, so a slower run counts more: 5 to 10 per GB in these.
+The probe adds a seek per second, so a slower run counts more: 5 to 10 per GB in these. The reads had 10 and 11 flushes per GB, all from the probe and the voters, which is about 21 of their seeks.
+
+A cached read of a small share took 1,161 ns before and 1,148 ns after (medians of 5 alternating runs, range 869 to 1,513), so that path shows no change above the noise. A cold range of 4 KB to 1 MiB costs 62 seeks
+in the cluster. The same run of 790e806 did not finish its writes on the busy machine, so the limit of 5% for region queries is unconfirmed.
 
 ## What remains
 
-- **Write seeks miss the target.** A trace of one server without a voter shows, per GB: 22 syncs of extents at 2 seeks each; 5 seeks per file for the upload's metadata segment, the head and the new
-  name; and 1 seek per second for the probe. The rest is the voters' logs, which are on 12 of these 75 servers and would be on 12 of 600. The writer syncs twice in each round of 10 parts. Once would save 20 seeks and
-  half of the voters' commits, but the client would then send nothing during each sync.
+- **Both targets are missed on this benchmark.** One server without a voter makes, per GB written: 13 syncs of extents at 2 seeks each, [which is the least](extent-writer.md#when-to-sync) for 10 parts in flight; 5 seeks per file
+  for the upload's metadata segment, the head and the new name; and 1 seek per second for the probe. That is about 50 for these files, and 35 for files of 1 GB (computed). The rest is the voters' logs, which are on 12 of these 75 servers
+  and would be on 12 of 600. An upload without a metadata segment would save 2 seeks per file.
 - The model charges no journal commit for a file that grows. On ext4 each sync of an extent has one, so a real disk makes about one more seek per sync.
 - With a page cache of 16 MiB and many slow readers, windows are evicted before they are read, and the refill of a partly cached window counts as several seeks. The phase `mix` had 551 seeks per GB
   while the client's reads had collapsed for a reason of their own, with the disks 8% busy.

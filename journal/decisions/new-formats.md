@@ -109,6 +109,8 @@ and it delivers nothing until the manifest agrees. The completion deletes the pa
 
 ## Store format 4
 
+[What was built](extent-store.md#where-the-store-departs-from-the-design) differs in the key block, the records of an extent and the length of its tail.
+
 | Change | Reason |
 |---|---|
 | A record has a data generation, a verified length and an "open" flag. Records and index entries are per segment ID and data generation | Extents, and two copies during a full renewal |
