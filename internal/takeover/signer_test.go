@@ -21,11 +21,14 @@ import (
 const gracePeriod = 8 * time.Second
 
 // runWithLyingSpares calls test with a function that requests a takeover for one of two spares of g03. They run no honest code.
+// The honest spare g03x00 is stopped.
 func runWithLyingSpares(t *testing.T, test func(t *testing.T, cluster *clustertest.Cluster, request func(number int, slot uint8) error)) {
 	t.Parallel()
-	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{GracePeriod: gracePeriod}}, func(t *testing.T, cluster *clustertest.Cluster) {
-		first := cluster.Identity.AddSpare(topology.NewSpareID(3, 0), "g03x00..invalid:1")
-		second := cluster.Identity.AddSpare(topology.NewSpareID(3, 1), "g03x01..invalid:1")
+	options := clustertest.Options{SpareCount: 1, Timing: topology.Timing{GracePeriod: gracePeriod}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.Kill("g03x00")
+		first := cluster.Identity.AddSpare(topology.NewSpareID(3, 1), "g03x01..invalid:1")
+		second := cluster.Identity.AddSpare(topology.NewSpareID(3, 2), "g03x02..invalid:1")
 		require.NoError(t, cluster.Session.Catalog.ApplyConfig(t.Context(), cluster.Identity.GetSignedConfig()))
 		spares := []*takeover.Options{{Credentials: first()}, {Credentials: second()}}
 		for _, spare := range spares {
@@ -61,7 +64,7 @@ func TestSpareGetsNoSecondIndexAfterEveryDiskHasBeenReplaced(t *testing.T) {
 		}
 		cluster.Wipe("g03")
 		cluster.Start("g03")
-		cluster.Kill("g03s08")
+		cluster.Kill("g03s08", "g03x00")
 		time.Sleep(2 * gracePeriod)
 		require.ErrorContains(t, request(0, 8), "has claimed two slots")
 		require.NoError(t, request(1, 8))
@@ -92,5 +95,17 @@ func TestNoServerSignsForASlotThatAnswersIt(t *testing.T) {
 		})
 		time.Sleep(2 * gracePeriod)
 		require.ErrorContains(t, request(0, 7), "and its disk works")
+	})
+}
+
+func TestSpareWaitsForAnotherThatHasClaimedItsSlot(t *testing.T) {
+	runWithLyingSpares(t, func(t *testing.T, cluster *clustertest.Cluster, request func(int, uint8) error) {
+		cluster.Kill("g03s07")
+		time.Sleep(gracePeriod + 2*time.Second)
+		require.NoError(t, request(0, 7))
+		cluster.Launch("g03x00")
+		time.Sleep(gracePeriod * 3 / 2)
+		require.Contains(t, cluster.FetchReport().Spares[3].Problem, "spare g03x01 has claimed slot 7 too")
+		cluster.WaitUntilHealthy()
 	})
 }

@@ -3,6 +3,7 @@ package takeover
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -20,6 +21,8 @@ type spare struct {
 	id       topology.ServerID
 	registry *registry
 	outages  outageTracker
+	// rivals holds when this spare first found that another had claimed the slot assigned to it.
+	rivals map[topology.ServerID]time.Time
 
 	// mutex guards assignedSlot, which is that of the leader's last reply, and problem.
 	mutex        sync.Mutex
@@ -38,7 +41,10 @@ func WaitForTakeover(ctx context.Context, options Options) error {
 	if err := options.FS.MkdirAll(options.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	s := &spare{Options: &options, id: options.Credentials.GetSelf().GetMachine(), registry: openRegistry(&options), assignments: make(chan struct{}, 1)}
+	s := &spare{
+		Options: &options, id: options.Credentials.GetSelf().GetMachine(), registry: openRegistry(&options),
+		rivals: map[topology.ServerID]time.Time{}, assignments: make(chan struct{}, 1),
+	}
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -117,6 +123,10 @@ func (s *spare) takeOverSlot(ctx context.Context, slot uint8) error {
 		return newConflictError(s.id)
 	case len(claims) == 1 && claims[0].Slot != slot:
 		return errcode.New(errcode.Precondition, "spare %s has claimed slot %d, and so cannot take slot %d", s.id, claims[0].Slot, slot)
+	case len(claims) == 0:
+		if err := s.confirmAssignment(ctx, config, slot); err != nil {
+			return err
+		}
 	}
 	claim := s.Credentials.SignSpareClaim(slot)
 	if err := claim.Verify(config); err != nil {
@@ -127,6 +137,27 @@ func (s *spare) takeOverSlot(ctx context.Context, slot uint8) error {
 	}
 	_, err = completeTakeover(ctx, s.Options, config, &claim)
 	return err
+}
+
+// confirmAssignment keeps two spares from being bound to one slot. The leader forgets an assignment in an election, and when the
+// spare's reports are late. So a spare whose takeover may still be in progress gets a grace period to finish it.
+func (s *spare) confirmAssignment(ctx context.Context, config *topology.Config, slot uint8) error {
+	clusterMap := s.Catalog.GetCachedMap()
+	for _, claim := range s.registry.addClaims(nil) {
+		if claim.Spare.Group != s.id.Group || claim.Slot != slot || config.FindSpare(claim.Spare) == nil || clusterMap.FindSpare(claim.Spare) != nil {
+			continue
+		}
+		if s.rivals[claim.Spare].IsZero() {
+			s.rivals[claim.Spare] = time.Now()
+		}
+		if time.Since(s.rivals[claim.Spare]) < config.Timing.GracePeriod {
+			return errcode.New(errcode.Unavailable, "spare %s has claimed slot %d too, and may still take it", claim.Spare, slot)
+		}
+	}
+	if update := sendReport(ctx, s.Options, &s.outages, catalog.StandbyReport{}); update == nil || update.AssignedSlot == nil || *update.AssignedSlot != slot {
+		return errcode.New(errcode.Unavailable, "the catalog has not confirmed slot %d for spare %s", slot, s.id)
+	}
+	return nil
 }
 
 // completeTakeover collects signatures of claim that are valid under config, stores the takeover, and presents it from then on.

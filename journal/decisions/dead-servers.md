@@ -82,6 +82,9 @@ On 10 groups of real processes, without the CA key, one server was killed every 
 
 Two first versions failed in those tests. A spare waited a second grace period after its takeover, because its server measured the outage anew. And the leader forgot a spare as soon as it held the slot, so the other spare took the same slot before it was up.
 
+One run of the audit on 10 groups, on a machine at ten times its cores, timed out before all spares served, and left no diagnosis. Reading the code found one way to that result: the leader forgets an assignment in an election or when
+reports are late, and both spares of a group then claim one slot. A spare now confirms its assignment just before it claims, and leaves a grace period to another that has claimed. That this was the cause is not proved.
+
 ## Spares for Tinmoor
 
 These figures are computed. Deaths are independent, one a week per 600 machines, spares included. A person restocks spares at a fixed interval, with the CA key. Cells count groups per year: those that lack a spare; those that move.

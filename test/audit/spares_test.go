@@ -36,12 +36,15 @@ func TestSpares(t *testing.T) {
 	c.addAdversaries(&adversary{name: "10 dead servers, their spares and 2 more", servers: append(slices.Clone(dead), c.getServer(0, 2), c.getServer(4, 0))})
 	for _, stage := range stages {
 		b.cluster.Kill(clustertest.FormatTargets(stage...)...)
-		b.cluster.WaitUntil(waitTimeout, "spares serve", func() bool {
+		isServed := clustertest.PollUntil(waitTimeout, func() bool {
 			clusterMap, err := b.cluster.Session.Catalog.RefreshMap(t.Context())
 			return err == nil && !slices.ContainsFunc(stage, func(id topology.ServerID) bool {
 				return !clusterMap.GetHolder(id).IsSpare() || !clusterMap.GetServer(id).Up
 			})
 		})
+		if !isServed {
+			require.FailNow(t, "no spare serves", "dead: %v; spares: %+v", stage, b.cluster.FetchReport().Spares)
+		}
 		c.runAutomaticRepair(func() {})
 	}
 	c.runRepairs(selectCount(2, 40))
