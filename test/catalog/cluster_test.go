@@ -76,7 +76,11 @@ func (f *fixture) listLiveSegments() map[topology.GroupID]segmentSet {
 	for key := range f.contents {
 		version, err := f.Session.Catalog.Lookup(f.Context(), bucket, key)
 		require.NoError(f, err)
-		for _, record := range append(version.Parts, version.Head) {
+		records := append(version.Parts, version.Head)
+		if version.Sources != nil {
+			records = append(records, version.Sources.Records...)
+		}
+		for _, record := range records {
 			// The placement is gone if a move has just finished. The caller then compares again.
 			if placement, err := f.Session.Catalog.GetPlacement(f.Context(), record.Placement); err == nil {
 				for _, group := range placement.Groups {

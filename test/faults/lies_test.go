@@ -56,13 +56,16 @@ func TestLies(t *testing.T) {
 	}
 
 	all := c.config.ListServers()
-	for _, lie := range []hook.CatalogLie{hook.OtherKey, hook.ShortData, hook.ShortSegment, hook.LowerDimension, hook.SwappedParts, hook.OneGroupPlacement} {
+	for _, lie := range []hook.CatalogLie{hook.OtherKey, hook.ShortData, hook.ShortSegment, hook.LowerDimension, hook.OneGroupPlacement} {
 		c.setHooks(all, hook.Settings{CatalogLie: lie})
 		client := c.openClient(0, time.Second)
 		require.Positive(t, countRefusals(client), "the lie %s had no effect", lie)
 		_, err := client.putObject(ctx, "new", objects["plain-0"], coset.Conditions{})
 		require.True(t, err != nil || lie != hook.OneGroupPlacement, "a write to a false placement succeeded")
 	}
+	// The manifest is sealed, so a reader does without the catalog's description of the parts.
+	c.setHooks(all, hook.Settings{CatalogLie: hook.SwappedParts})
+	require.Zero(t, countRefusals(c.openClient(0, 0)))
 	c.setHooks(all, hook.Settings{})
 	require.Zero(t, countRefusals(writer))
 

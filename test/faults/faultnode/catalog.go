@@ -65,17 +65,24 @@ func falsifyVersion(version *catalog.Version, lie hook.CatalogLie) {
 		return
 	}
 	last := &version.Head
-	if len(version.Parts) > 0 {
-		last = &version.Parts[len(version.Parts)-1]
+	hasSources := version.Sources != nil && len(version.Sources.Records) > 0
+	if hasSources {
+		last = &version.Sources.Records[len(version.Sources.Records)-1]
 	}
 	switch lie {
 	case hook.ShortData:
-		version.Size, last.DataLength, last.TrailerLength = version.Size-8, last.DataLength-8, last.TrailerLength+8
+		version.Size, last.DataLength = version.Size-8, last.DataLength-8
+		if !hasSources {
+			last.TrailerLength += 8
+		}
 	case hook.ShortSegment:
 		version.Size, last.DataLength = version.Size-1000, last.DataLength-1000
 	case hook.LowerDimension:
 		last.Descriptor.Dimension = 40
 	case hook.SwappedParts:
-		slices.Reverse(version.Parts)
+		if hasSources {
+			slices.Reverse(version.Sources.Hint)
+			last.Descriptor.Nonce[0] ^= 1
+		}
 	}
 }

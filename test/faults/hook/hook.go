@@ -72,7 +72,7 @@ const (
 	ShortSegment CatalogLie = "short-segment"
 	// LowerDimension names another threshold.
 	LowerDimension CatalogLie = "lower-dimension"
-	// SwappedParts reverses the parts of a multipart version.
+	// SwappedParts reverses the layout hint of a multipart version, and names another segment as its source.
 	SwappedParts CatalogLie = "swapped-parts"
 	// OneGroupPlacement names one group for every zone of each placement.
 	OneGroupPlacement CatalogLie = "one-group-placement"
