@@ -33,3 +33,7 @@ The limits are counted as follows.
 
 The machines mostly wait, and only three resources are saturated: the voters' disks, the disks of a group in a local repair, and the clients' cores at 2,660 operations/s. So the order of work is: the
 audit records and the handshakes; repair in disk order; and one extent per upload, with no read-back and more bytes in flight.
+
+## With extents, lanes and repair in disk order
+
+The same run must show what these changes gain at full size. A group's rebuild on 600 processes did not finish on one saturated machine, and only more cores can tell overload from a bug.
