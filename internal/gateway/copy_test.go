@@ -68,14 +68,17 @@ func checkCopiesOntoSource(f *fixture) {
 	for _, source := range []string{"key", "key", "key?versionId=null", "key?versionId=null"} {
 		f.putObject("key", generateBytes(1, 2<<20))
 		var copier sync.WaitGroup
+		var copyStatus int
 		copier.Go(func() {
-			f.sendRequest("PUT", "key", nil, "X-Amz-Copy-Source", f.bucket+"/"+source, "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "rclone/v1.60")
+			copyStatus = f.sendRequest("PUT", "key", nil,
+				"X-Amz-Copy-Source", f.bucket+"/"+source, "X-Amz-Metadata-Directive", "REPLACE", "User-Agent", "rclone/v1.60").Status
 		})
 		f.other.requireStatus(http.StatusOK, "HEAD", "key", nil)
 		// A PUT that the copy overtakes is refused as late, and S3 clients repeat it.
 		status := f.other.sendRequest("PUT", "key", []byte("bbbb")).Status
 		if copier.Wait(); status != http.StatusOK {
-			require.Equal(f, http.StatusServiceUnavailable, status)
+			require.Equal(f, []int{http.StatusServiceUnavailable, http.StatusOK}, []int{status, copyStatus})
+			f.requireContents("key", generateBytes(1, 2<<20))
 			f.other.putObject("key", []byte("bbbb"))
 		}
 		f.requireContents("key", []byte("bbbb"))

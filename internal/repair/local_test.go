@@ -54,7 +54,7 @@ func TestLocalRepairTraffic(t *testing.T) {
 			}
 		}})
 		plan := newLocalPlan(fleet.Config)
-		written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+1024*segment.BlockSize, plan.Helpers)
+		written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+512*segment.BlockSize, plan.Helpers)
 		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
 		require.InDelta(t, expected.inside, float64(fleet.CountRepairBytes(transport.SameGroupLink))/float64(written.GetShareLength()), 0.1)
 		require.InDelta(t, expected.outside, float64(fleet.CountRepairBytes(transport.CrossGroupLink))/float64(written.GetShareLength()), 0.1)

@@ -62,7 +62,7 @@ It can go with the next release. Renewal will need the same extractor, which sta
 ## Files repaired at threshold 6
 
 Their proof, in `docs/secrecy.md` of 790e806, covers 6 servers and 6 links. In the one group that may have more than 6 of those, it counts 6 servers A, n <= 6 links among the 9 other slots, and 6 - n further servers or trunks.
-It needs that no other job shows a share at the ends of those links. The review could only count two words per link. This finer count has not been checked by anyone else.
+It needs that no other job shows a share at the ends of those links. The review could only count two words per link. A [second model](../reviews/extents-and-lanes-code.md#files-repaired-at-threshold-6) has checked this finer count.
 
 1. A and the further observers expose at most t - n words. A link from a processing node to its collector carries only their lane: count that word as exposed, and drop the link. Fix the exposed words, extended to t - n.
    Any n of the others are then uniform codewords, and determine the rest index by index.

@@ -7,6 +7,7 @@
 - [A second check of the takeover by a spare](dead-servers-proof.md)
 - [Figures that left the manual](earlier-figures.md)
 - [The outcome of each documented exception and contradiction](exceptions-and-contradictions.md)
+- [Review of the code and the changed tests for extents and lanes](extents-and-lanes-code.md)
 - [The fault campaign](fault-campaign.md)
 - [Review of late writes and pinned ranges](gateway-rules-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)

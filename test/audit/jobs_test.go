@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -45,7 +46,8 @@ func (c *campaign) runJob(ctx context.Context, job *repair.Job) error {
 func (c *campaign) completeJob(plan repair.Plan, offset int64, handleFailure func()) {
 	for attemptCount := 1; ; attemptCount++ {
 		err := c.runJob(c.Context(), newJobFromOffset(plan, c.batch, offset))
-		if !errors.Is(err, errcode.ErrUnavailable) && !errors.Is(err, errcode.ErrNotFound) || attemptCount == maxAttemptCount {
+		hasExpired := errors.Is(err, errcode.ErrNotFound) && strings.Contains(err.Error(), "is not prepared, or has ended")
+		if !errors.Is(err, errcode.ErrUnavailable) && !hasExpired || attemptCount == maxAttemptCount {
 			require.NoError(c, err)
 			return
 		}

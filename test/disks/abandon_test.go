@@ -60,6 +60,27 @@ func TestUnregisteredSharesAreErasedWithinTheRetention(t *testing.T) {
 	})
 }
 
+func TestIncompleteShareCountsAsStoredUntilItExpires(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, abandonOptions, func(t *testing.T, cluster *clustertest.Cluster) {
+		config, share := cluster.GetConfig(), make([]byte, segment.GetRowOffset(100))
+		code, err := config.GetCode(config.Dimension)
+		require.NoError(t, err)
+		descriptor := segment.Descriptor{
+			Writer: "lab", Bucket: clustertest.Bucket, Dimension: config.Dimension, UploadEpoch: cluster.Session.Catalog.GetCachedMap().UploadEpoch,
+		}
+		require.NoError(t, segment.WriteFingerprints(code, descriptor.ComputeID(), 0, 0, share))
+		_, err = cluster.GetServer(topology.ServerID{}).Store.Write(descriptor, store.FromClient, 0, share, -1)
+		require.NoError(t, err)
+		cluster.WaitUntil(retention/4, "the report counts the incomplete share", func() bool {
+			report := cluster.FetchReport()
+			return report.IncompleteBytes == int64(len(share)) && report.StoredBytes == report.IncompleteBytes
+		})
+		time.Sleep(retention)
+		require.Zero(t, cluster.FetchReport().StoredBytes)
+	})
+}
+
 func TestIdleUploadIsKeptUntilItsClientCrashes(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, abandonOptions, func(t *testing.T, cluster *clustertest.Cluster) {

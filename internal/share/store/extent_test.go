@@ -228,6 +228,19 @@ func TestClosingIsFinal(t *testing.T) {
 	}
 }
 
+// Any server can coordinate a valid job for rows that its target already has.
+func TestRepairOfStoredRowsLeavesTheShareOpen(t *testing.T) {
+	store, share := openStore(t, vfs.NewMem()), newExtentShare(1, 20)
+	share.requireAppended(t, store, 0, 10)
+	for _, mode := range []RepairMode{Verified, Unverified} {
+		share.requireRowsRepaired(t, store, 0, 5, mode)
+		share.requireRowsRepaired(t, store, 5, 10, mode)
+	}
+	require.True(t, requireVerifiedRows(t, store, share.id, 10).IsOpen)
+	share.requireAppended(t, store, 10, 20)
+	share.requireReadable(t, store)
+}
+
 func TestIdleExtentReopensItsFile(t *testing.T) {
 	store, share := openStore(t, vfs.NewMem()), newExtentShare(1, 20)
 	share.requireAppended(t, store, 0, 10)
