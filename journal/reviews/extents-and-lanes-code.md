@@ -23,6 +23,7 @@ It read every modified or deleted test and harness. Of `test/benchmark` it read 
 | The tests of packing, threshold 6, the spool and the disk's pacer are gone | So are the mechanisms. The disk queue's tests bound the yielding and repair's minimum. An urgent job no longer gets more of a disk |
 | `TestLyingRelaySuspendsRelays` counts only attempts as a relay | The liar can now be drawn as a dealer. The expected counts are the same |
 | The test of shared syncs gives each lookup its own person | Otherwise they are repetitions, which wait for no sync. That is a weaker, documented promise, with its own test |
+| `TestLies`, changed after 9dc0198a, expects right bytes and no refusal under swapped parts | The manifest is sealed. For the earlier format, `TestLyingCatalogYieldsNoBytes` and `TestFalsePageYieldsNoBytes` swap parts and expect a refusal |
 
 No test now runs a repair at threshold 6. The fault campaign and the simulation no longer run forwarded sums, which remain for upgrades.
 
