@@ -61,7 +61,7 @@ type Batch struct {
 	Suspects []topology.ServerID
 	// Margin is the lowest rank - k of a Rebuild.
 	Margin int
-	// FollowsRebuild gives a batch of the scrub the priority of a rebuild, whose ranges it finds in the page caches.
+	// FollowsRebuild gives a batch of the scrub the priority of a rebuild, so that it finds the new shares in the page cache.
 	FollowsRebuild bool
 }
 

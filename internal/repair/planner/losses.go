@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// MaxBatchBytes ends a batch, per share index. One segment may exceed it. The holders must still have a batch in
-	// their page caches when it is verified, and a group works on one for each of its placements.
+	// MaxBatchBytes ends a batch, per share index. One segment may exceed it. A target must still have a batch in
+	// its page cache when it is verified, and a group works on one for each of its placements.
 	MaxBatchBytes = 64 << 20
 	// smallBatchBytes is the size, per share index, below which the messages of a global job cost more than
 	// rebuilding the batch on every member of the group.

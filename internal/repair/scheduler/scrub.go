@@ -38,7 +38,7 @@ func (s *Scheduler) RunBatch(ctx context.Context, batch *planner.Batch) error {
 	return run.waitForJobs()
 }
 
-// verifyBatch starts the check of a local batch's new shares, while the group has its ranges in the page caches.
+// verifyBatch starts the check of a local batch's new shares, while their targets have them in the page cache.
 func (s *Scheduler) verifyBatch(ctx context.Context, task *task, batch *planner.Batch, workers *sync.WaitGroup) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

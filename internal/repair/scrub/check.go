@@ -181,6 +181,9 @@ func (r *checkRun) checkChunk(ctx context.Context, entries []*catalog.IndexEntry
 // checkBatch removes holders until the others form a codeword, and then rebuilds the unverified shares of the removed ones.
 // It returns repair.ErrMismatch if some share still contradicts the others.
 func (r *checkRun) checkBatch(ctx context.Context, b *batch) error {
+	if r.followsRebuild && r.tryCheckWithoutHelpers(ctx, b) {
+		return nil
+	}
 	for {
 		wrong, err := r.findWrongHolders(ctx, b)
 		if err == nil {
@@ -192,6 +195,18 @@ func (r *checkRun) checkBatch(ctx context.Context, b *batch) error {
 			return err
 		}
 	}
+}
+
+// tryCheckWithoutHelpers reports whether the other groups alone have verified this group's new shares. The disks of its other members
+// are the rebuild's bottleneck, and may no longer have the ranges in their caches.
+func (r *checkRun) tryCheckWithoutHelpers(ctx context.Context, b *batch) bool {
+	reduced := *b
+	reduced.holders = slices.DeleteFunc(slices.Clone(b.holders), func(holder topology.ServerID) bool {
+		return (holder.Group == r.self.Group || !slices.Contains(r.groups, holder.Group)) && !slices.Contains(b.unverified, holder)
+	})
+	verified := r.config.GetShareIndexes(planner.RemoveServers(reduced.holders, b.unverified))
+	return len(reduced.holders) < len(b.holders) && repair.CanVerify(r.config, verified, b.code.GetDimension()) &&
+		r.options.RunBatch(ctx, r.buildBatch(&reduced, nil)) == nil
 }
 
 // buildBatch returns the check of b or, with targets, the replacement of their shares.

@@ -111,12 +111,10 @@ func (f *modelledFile) SyncTo(length int64) (bool, error) {
 	return false, nil
 }
 
+// SyncData omits the call of the file in memory, which would copy all of it. No server loses power here.
 func (f *modelledFile) SyncData() error {
 	f.model.Sync()
-	return f.File.SyncData()
+	return nil
 }
 
-func (f *modelledFile) Sync() error {
-	f.model.Sync()
-	return f.File.Sync()
-}
+func (f *modelledFile) Sync() error { return f.SyncData() }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,9 +23,11 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 	"github.com/tinmoor/coset/test/benchmark/harddisk"
 )
@@ -60,7 +63,9 @@ type testbed struct {
 	client *coset.Client
 	// disks maps each server to the *harddisk.Disk of its latest start.
 	disks sync.Map
-	keys  []string
+	// observeFirstJob, if set, is called once when the target next prepares a job.
+	observeFirstJob atomic.Pointer[func()]
+	keys            []string
 	// data is the contents of every key.
 	data []byte
 }
@@ -68,6 +73,14 @@ type testbed struct {
 func (b *testbed) getDisk(id topology.ServerID) *harddisk.Disk {
 	disk, _ := b.disks.Load(id)
 	return disk.(*harddisk.Disk)
+}
+
+func (b *testbed) observeTargetEvent(event transport.TapEvent) {
+	if event.Method == repair.PrepareEndpoint.Method {
+		if observe := b.observeFirstJob.Swap(nil); observe != nil {
+			(*observe)()
+		}
+	}
 }
 
 func (b *testbed) dropCaches(parameters harddisk.Parameters) {
@@ -97,14 +110,16 @@ func (b *testbed) storeFiles(shareBytes int) {
 func (b *testbed) measureRebuild(name, lost string) {
 	expected := b.GetServer(target).Store.GetUsage()
 	b.Wipe(lost)
+	var start time.Time
+	var targetDisk, helperDisk harddisk.Counters
+	b.observeFirstJob.Store(new(func() {
+		start, targetDisk, helperDisk = time.Now(), b.getDisk(target).GetCounters(), b.getDisk(helper).GetCounters()
+	}))
 	b.Start(lost)
-	for b.GetServer(target).Participant.GetStatistics().JobCount == 0 {
-		time.Sleep(pollInterval)
-	}
-	start, targetDisk, helperDisk := time.Now(), b.getDisk(target).GetCounters(), b.getDisk(helper).GetCounters()
+	timeoutAt := time.Now().Add(5 * time.Minute)
 	for b.GetServer(target).Store.GetUsage().ShareCount < expected.ShareCount {
 		time.Sleep(pollInterval)
-		require.Less(b.t, time.Since(start), 5*time.Minute)
+		require.Positive(b.t, time.Until(timeoutAt))
 	}
 	seconds := time.Since(start).Seconds()
 	formatDisk := func(id topology.ServerID, before harddisk.Counters) string {
@@ -155,7 +170,7 @@ func (b *testbed) calibrateRate() float64 {
 	return rate
 }
 
-// measureWithClients is measureRebuild beside ranges. The caches are small, so that repair does not fill them for the clients.
+// measureWithClients is measureRebuild beside ranges. The helpers' caches are small, so that repair does not fill them for the clients.
 func (b *testbed) measureWithClients(name, lost string, rate float64) {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	result := make(chan map[time.Time]time.Duration)
@@ -209,6 +224,9 @@ func TestRebuild(t *testing.T) {
 				ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
 					disk := harddisk.NewDisk(diskParameters)
 					b.disks.Store(id, disk)
+					if id == target {
+						options.Tap = b.observeTargetEvent
+					}
 					options.FS = &modelledFS{FS: options.FS, disk: disk}
 				},
 			}, func(t *testing.T, cluster *clustertest.Cluster) {
