@@ -52,6 +52,7 @@
 - [The CPU time of a rebuild](rebuild-cpu.md)
 - [The shape of a repair job](repair-jobs.md)
 - [Repair in lanes](repair-lanes.md)
+- [Repair in the order of the disks](repair-order.md)
 - [Pacing repair](repair-pacing.md)
 - [Planning a repair](repair-planning.md)
 - [Repair as a scavenger](repair-throttle.md)

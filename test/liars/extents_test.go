@@ -120,3 +120,28 @@ func TestScrubReplacesOnlyTheRebuiltRowsOfAnExtent(t *testing.T) {
 		clienttest.RequireObjects(f.t, f.client, f.objects)
 	})
 }
+
+func TestLargeLocalRebuildIsVerifiedOrReplacedAtOnce(t *testing.T) {
+	skipIfShort(t)
+	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
+		clienttest.PutData(f.t, f.client, "large", clienttest.GenerateData("large", 52_000_000))
+		f.WaitUntilHealthy()
+		extent, target := f.getExtent(), getServer(2, 3)
+		f.entries = []catalog.IndexEntry{extent}
+		expected, _ := f.readShare(target, 0)
+		for _, hasWrongHelper := range []bool{false, true} {
+			if hasWrongHelper {
+				repairtest.PlantWrongShare(f.t, f.GetServer(getServer(2, 1)).Store, extent.ID, segment.KeyBlockSize)
+			}
+			f.rebuildServers(target.String())
+			f.WaitUntil(time.Minute, "the share is verified", func() bool {
+				time.Sleep(time.Second)
+				info, _ := f.GetServer(target).Store.Stat(extent.ID)
+				return info.VerifiedLength == extent.ShareLength
+			})
+			share, _ := f.readShare(target, 0)
+			require.True(f.t, bytes.Equal(expected, share))
+		}
+		f.waitForFindings(1)
+	})
+}
