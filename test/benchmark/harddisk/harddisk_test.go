@@ -84,7 +84,7 @@ func TestReads(t *testing.T) {
 	})
 	runWithDisk(t, "a prefetch does not wait, and is limited", func(t *testing.T, disk *Disk, file *File) {
 		requireDuration(t, 0, func() { file.Prefetch(pageSize, 0) })
-		require.Equal(t, Counters{SeekCount: 1, ReadBytes: maxPrefetchBytes}, disk.GetCounters())
+		require.Equal(t, Counters{SeekCount: 1, ReadBytes: maxPrefetchBytes, QueuedTime: seekTime + maxPrefetchBytes/pageSize*pageTime}, disk.GetCounters())
 		requireDuration(t, seekTime+5*pageTime, newRead(file, 5, 1))
 	})
 	runWithDisk(t, "direct reads are not cached", func(t *testing.T, disk *Disk, _ *File) {
