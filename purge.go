@@ -42,6 +42,8 @@ type PurgeRecord struct {
 	// Holders holds, by purged key, the other keys that are its copies, originals or new names, and so keep its bytes from being erased.
 	// Without the read grant, their names are empty.
 	Holders map[string][]string
+	// HolderVersions is like Holders, for keys that also have other contents, which a purge of them would erase.
+	HolderVersions map[string][]HolderVersion
 	// ServerCount counts the servers of the cluster, all of which are asked.
 	ServerCount int
 	// UnconfirmedServers holds, by server name, the reason why it has not confirmed.
@@ -54,6 +56,12 @@ type PurgeRecord struct {
 	// QuarantinedShareCount counts the shares without a key that servers of earlier releases keep in their quarantine.
 	// A server of this release does not confirm while it keeps one of the bucket.
 	QuarantinedShareCount int
+}
+
+// HolderVersion is a version that shares the bytes of a purged key. It may be overwritten or deleted already, and in its retention.
+type HolderVersion struct {
+	Key     string
+	Version VersionID
 }
 
 // RetiredDisk is a disk that has left the cluster. Of one that left under an earlier release, only the ID is known.
@@ -79,7 +87,7 @@ type purge struct {
 //
 // It returns ErrNotFound if there was nothing to remove or to confirm. If a server has not confirmed within the timeout, it
 // returns the record and ErrUnavailable. That server erases its shares when it returns, and a repeated Purge confirms it.
-// While another key shares the bytes, it returns the record and ErrPrecondition; purge the record's Holders, and repeat it.
+// While another key shares the bytes, it returns the record and ErrPrecondition; purge the record's Holders, delete its HolderVersions, and repeat it.
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
 	p.record.SegmentCounts, p.record.UnconfirmedServers = map[string]int{}, map[string]string{}
@@ -115,6 +123,12 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 	switch {
 	case len(record.Holders) > 0:
 		return *record, newSharedError(record.Holders)
+	case len(record.HolderVersions) > 0:
+		key := slices.Min(slices.Collect(maps.Keys(record.HolderVersions)))
+		holder := record.HolderVersions[key][0]
+		return *record, errcode.New(errcode.Precondition, "the keys are removed, but the bytes of %q are not erased, because version %s of the key %q shares them; "+
+			"that key also has other contents, so remove only this version with coset rm --version if it is still listed, and repeat this purge after the retention of %s",
+			key, holder.Version, holder.Key, c.GetRetention())
 	case len(names) > 0 && hasMatch:
 		return *record, newUnconfirmedError("the keys are removed", "their shares")
 	case len(names) > 0:
@@ -178,6 +192,37 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 	return slices.Sorted(maps.Keys(keys)), nil
 }
 
+// ListFormerKeys returns those of the keys that Purge would cover which were renamed, or deleted or overwritten after a copy, and whose bytes
+// another version still has. It needs the grants of Purge, and changes nothing.
+func (c *Client) ListFormerKeys(ctx context.Context, bucket, key string, options PurgeOptions) ([]string, error) {
+	clusterMap, err := c.refreshMap(ctx)
+	if err != nil || !clusterMap.HasFormat5() {
+		return nil, err
+	}
+	keys := map[string]bool{}
+	for _, selection := range options.listSelections(bucket, key) {
+		for _, kind := range []catalog.FormerKeyKind{catalog.RetainedFormerKeys, catalog.EndedFormerKeys} {
+			for request := (catalog.ListPurgedRequest{Purge: selection, Kind: kind}); ; {
+				page, err := callCatalog(ctx, c, c.cluster.Catalog.ListPurged, request)
+				if err != nil {
+					return nil, err
+				}
+				for _, former := range page.Segments {
+					keys[former.Key] = true
+				}
+				if request.Start = page.Next; page.Next == nil {
+					break
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys)), nil
+}
+
+func (c *Client) refreshMap(ctx context.Context) (*topology.Map, error) {
+	return callCatalog(ctx, c, func(ctx context.Context, _ struct{}) (*topology.Map, error) { return c.cluster.Catalog.RefreshMap(ctx) }, struct{}{})
+}
+
 // removeRecords repeats a pass of several steps until it finds nothing, because other clients can move a version behind its cursor.
 func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest) error {
 	for stepCount, removedCount := 1, 0; ; stepCount++ {
@@ -239,9 +284,14 @@ func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeReq
 func (p *purge) recordHolders(segments []catalog.SharedSegment) {
 	for _, shared := range segments {
 		if p.record.Holders == nil {
-			p.record.Holders = map[string][]string{}
+			p.record.Holders, p.record.HolderVersions = map[string][]string{}, map[string][]HolderVersion{}
 		}
-		if holders := p.record.Holders[shared.Key]; !slices.Contains(holders, shared.Holder) {
+		if shared.HasOtherContents {
+			version := HolderVersion{shared.Holder, VersionID(shared.Version)}
+			if versions := p.record.HolderVersions[shared.Key]; !slices.Contains(versions, version) {
+				p.record.HolderVersions[shared.Key] = append(versions, version)
+			}
+		} else if holders := p.record.Holders[shared.Key]; !slices.Contains(holders, shared.Holder) {
 			p.record.Holders[shared.Key] = append(holders, shared.Holder)
 		}
 	}
@@ -266,11 +316,7 @@ func (p *purge) confirmSegments(ctx context.Context, bucket string, segments []c
 // waitUntilErased asks every configured server that has not failed before. One that confirms refuses any later share of ids.
 func (p *purge) waitUntilErased(ctx context.Context, bucket string, ids []segment.ID) error {
 	// The map brings the newest signed configuration, which lists the servers.
-	err := runCatalog(ctx, p.Client, func(ctx context.Context, _ struct{}) error {
-		_, err := p.cluster.Catalog.RefreshMap(ctx)
-		return err
-	}, struct{}{})
-	if err != nil {
+	if _, err := p.refreshMap(ctx); err != nil {
 		return err
 	}
 	servers := p.cluster.Credentials.GetConfig().ListServers()

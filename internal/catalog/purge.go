@@ -53,13 +53,27 @@ type ListPurgedRequest struct {
 	Start *PurgedSegment
 	// AcceptsShared is always set. Without it, a page ends before a shared segment, as before any that is not dead yet.
 	AcceptsShared bool `cbor:",omitempty"`
+	// Kind selects another listing than that of the purged segments. It needs format 5.
+	Kind FormerKeyKind `cbor:",omitempty"`
 }
 
-// SharedSegment says that a segment of the purged Key cannot die, because a version of Holder uses it. Holder is empty for a caller who may
+// FormerKeyKind selects keys that no longer have a version whose sources another version still uses. A purge of such a key names that one.
+type FormerKeyKind uint8
+
+// The kinds differ in whether the version's retention has ended. A key goes from the first to the second.
+const (
+	RetainedFormerKeys FormerKeyKind = iota + 1
+	EndedFormerKeys
+)
+
+// SharedSegment says that a segment of the purged Key cannot die, because Version of Holder uses it. Only Key is set for a caller who may
 // not read the bucket.
 type SharedSegment struct {
 	_           struct{} `cbor:",toarray"`
 	Key, Holder string
+	Version     Tag
+	// HasOtherContents means that a purge of Holder would also erase a version or an upload that does not use the segment.
+	HasOtherContents bool
 }
 
 // PurgedPage is the last page if Next is nil.

@@ -29,6 +29,7 @@
 - [A put after the silent loss of a voter did not survive a group plus 2 unaided](catalog/put-after-silent-voter-loss.md)
 - [Puts were refused for 8 s after the loss of a group plus 2](catalog/put-waits-after-group-loss.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](catalog/quorum-advice.md)
+- [A recipient kept reading a file that was moved out of its prefix](catalog/recipient-reads-moved-file.md)
 - [`recover-catalog` left no audit record](catalog/recovery-has-no-audit-record.md)
 - [A confirmed recovery in a partition discarded the other side's writes](catalog/recovery-in-a-partition.md)
 - [A recovery that counted inactive groups made two catalogs](catalog/recovery-with-inactive-groups.md)
@@ -123,9 +124,12 @@
 ## `erasure`
 
 - [A file that was copied into a running store outlasted a confirmed purge](erasure/added-file-outlasts-purge.md)
+- [A copy escaped a concurrent purge](erasure/copy-escapes-concurrent-purge.md)
+- [The dry run of a purge missed a renamed file](erasure/dry-run-misses-renamed-key.md)
 - [A purge left the shares of a second log with the same number](erasure/duplicate-log-number.md)
 - [A failed creation of a log blocked every purge until a restart](erasure/failed-log-creation-blocks-purge.md)
 - [One full disk blocked every purge](erasure/full-disk-blocks-purge.md)
+- [A purge advised to purge a key that held another file](erasure/purge-advises-to-erase-other-contents.md)
 - [A purge was confirmed while shares without a key remained](erasure/purge-ignores-unregistered-shares.md)
 - [A purge was confirmed by a search that preceded it](erasure/purge-reuses-earlier-search.md)
 - [A recursive purge gave key names to a lab without the read grant](erasure/purge-reveals-names.md)

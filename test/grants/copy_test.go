@@ -1,12 +1,16 @@
 package grants
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 func TestGrantsFollowTheKeysOfCopies(t *testing.T) {
@@ -45,5 +49,81 @@ func TestGrantsFollowTheKeysOfCopies(t *testing.T) {
 		time.Sleep(2 * retention)
 		f.requireServed(0, segments[1])
 		clienttest.RequireData(f, f.owner.client, "private/stream", contents["stream"])
+	})
+}
+
+func TestMoveOutOfThePrefixEndsAccessOfOpenReaders(t *testing.T) {
+	for _, versioning := range []string{"off", "on"} {
+		t.Run("versioning "+versioning, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				if versioning == "on" {
+					f.owner.runCommand(0, "bucket versioning genomes on")
+				}
+				f.createGrant("shared/", "read", "1h")
+				f.owner.putLarge("shared/first/stream")
+				f.owner.runCommand(0, "put - genomes/shared/first/plain")
+				var versions []*catalog.Version
+				segments := slices.Concat(f.listSegments("shared/first/stream"), f.listSegments("shared/first/plain"))
+				for _, key := range []string{"shared/first/stream", "shared/first/plain"} {
+					version, err := f.visitor.session.Catalog.Lookup(f.Context(), bucket, key)
+					require.NoError(f, err)
+					versions = append(versions, version)
+				}
+				requireAccess := func(expectedCount int, expectedErr error) {
+					time.Sleep(5 * time.Second)
+					f.requireServed(expectedCount, segments...)
+					for _, version := range versions {
+						require.ErrorIs(f, f.visitor.session.Catalog.ExtendRetention(f.Context(), version), expectedErr)
+					}
+				}
+				f.owner.runCommand(0, "mv -r genomes/shared/first/ genomes/shared/second/")
+				requireAccess(f.GetConfig().CountShares(), nil)
+				f.owner.runCommand(0, "mv -r genomes/shared/second/ genomes/private/")
+				requireAccess(0, errcode.ErrPermission)
+			})
+		})
+	}
+}
+
+func TestPurgeDoesNotAdviseToPurgeOtherContents(t *testing.T) {
+	for _, versioning := range []string{"off", "on"} {
+		t.Run("versioning "+versioning, func(t *testing.T) {
+			runWithFixture(t, func(f *fixture) {
+				if versioning == "on" {
+					f.owner.runCommand(0, "bucket versioning genomes on")
+				}
+				f.owner.runCommand(0, "put - genomes/patient-17")
+				f.owner.runCommand(0, "cp genomes/patient-17 genomes/latest")
+				version := strings.Fields(strings.SplitAfter(f.owner.runCommand(0, "stat genomes/latest"), "version:")[1])[0]
+				otherData := f.owner.putParts("latest")
+				output := f.owner.runCommand(1, "rm --purge genomes/patient-17")
+				require.Contains(f, output, "version "+version+" of genomes/latest")
+				require.NotContains(f, output, "purge that too")
+				if versioning == "on" {
+					f.owner.runCommand(0, "rm --version "+version+" genomes/latest")
+				}
+				time.Sleep(2 * retention)
+				f.owner.runCommand(0, "rm --purge genomes/patient-17")
+				clienttest.RequireData(f, f.owner.client, "latest", otherData)
+			})
+		})
+	}
+}
+
+func TestDryRunOfPurgeListsRenamedKeys(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "put - genomes/old/plain")
+		f.owner.putParts("old/parts")
+		f.owner.runCommand(0, "mv -r genomes/old/ genomes/new/")
+		f.owner.runCommand(0, "put - genomes/old/deleted")
+		f.owner.runCommand(0, "rm genomes/old/deleted")
+		const action = "would name the copy or new name of a former key: "
+		for range 2 {
+			require.Equal(f, action+"genomes/old/parts\n"+action+"genomes/old/plain\n", f.owner.runCommand(0, "rm -r --purge --dry-run genomes/old"))
+			require.Equal(f, action+"genomes/old/plain\n", f.owner.runCommand(0, "rm --purge --dry-run genomes/old/plain"))
+			time.Sleep(2 * retention)
+		}
+		f.owner.runCommand(0, "rm -r --purge genomes/new")
+		f.owner.runCommand(3, "rm -r --purge --dry-run genomes/old")
 	})
 }

@@ -209,3 +209,23 @@ func TestWriterWithoutReadCannotNameAnotherKeysSegments(t *testing.T) {
 		require.ErrorIs(t, readThroughHead("genomes:write", false), coset.ErrCorrupt)
 	})
 }
+
+func TestCopyOfPurgedVersionFails(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := openClient(t, cluster, coset.Options{})
+		putData(t, client, "key", []byte("ACGT"))
+		source, err := client.OpenObject(t.Context(), bucket, "key")
+		require.NoError(t, err)
+		defer source.Close()
+		// This copy keeps the bytes readable, so only the catalog can refuse the next one.
+		_, err = client.Copy(t.Context(), source, bucket, "key-copy", coset.CopyOptions{})
+		require.NoError(t, err)
+		_, err = client.Purge(t.Context(), bucket, "key", coset.PurgeOptions{})
+		require.ErrorIs(t, err, coset.ErrPrecondition)
+		_, err = client.Copy(t.Context(), source, bucket, "late", coset.CopyOptions{})
+		require.ErrorIs(t, err, coset.ErrNotFound)
+		_, err = client.Stat(t.Context(), bucket, "late")
+		require.ErrorIs(t, err, coset.ErrNotFound)
+	})
+}

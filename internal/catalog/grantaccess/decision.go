@@ -110,6 +110,7 @@ func (d *Decision) findSegmentGrant(recipient, bucket string, id segment.ID) (*g
 	if record == nil || record.Record.Descriptor.Bucket != bucket {
 		return nil, refusal
 	}
+	isReadable := func(key string) bool { return d.checkKey(recipient, bucket, key, grant.Read) == nil }
 	for _, stored := range d.ScanNames(id) {
 		name, certificates := d.findName(stored, bucket)
 		if name == nil {
@@ -119,8 +120,8 @@ func (d *Decision) findSegmentGrant(recipient, bucket string, id segment.ID) (*g
 		case isNoGrant(err):
 		case err != nil:
 			refusal = err
-		case !d.IsInUse(id, &record.Record, name.Key, d.Retention):
-			refusal = errcode.New(errcode.Permission, "a grant covers only current versions")
+		case !d.IsInUse(id, &record.Record, name.Key, d.Retention, isReadable):
+			refusal = errcode.New(errcode.Permission, "a grant covers only the current versions in its prefix")
 		default:
 			evidence.Name, evidence.NameCertificates = name, certificates
 			return evidence, nil

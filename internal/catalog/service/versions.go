@@ -30,7 +30,7 @@ func (s *Service) registerVersionQueries() {
 			page, err := view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
 			if err == nil && !peer.CanRead(request.Purge.Bucket) {
 				for index := range page.Shared {
-					page.Shared[index].Holder = ""
+					page.Shared[index] = catalog.SharedSegment{Key: page.Shared[index].Key}
 				}
 			}
 			return page, err

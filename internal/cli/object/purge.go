@@ -38,6 +38,13 @@ type purgeDocument struct {
 	RestorePoint                 time.Time              `json:"disks_incomplete_since_restore_to,omitzero"`
 	// Holders holds, by purged key, the keys that still share its bytes.
 	Holders map[string][]string `json:"holders,omitempty"`
+	// HolderVersions is like Holders, for keys that also have other contents.
+	HolderVersions map[string][]holderVersionDocument `json:"holder_versions,omitempty"`
+}
+
+type holderVersionDocument struct {
+	Key     string `json:"key"`
+	Version string `json:"version"`
 }
 
 type unerasedDiskDocument struct {
@@ -48,7 +55,7 @@ type unerasedDiskDocument struct {
 
 func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 	record, err := r.client.Purge(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
-	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders) == 0 {
+	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders)+len(record.HolderVersions) == 0 {
 		return err
 	}
 	retention := r.client.GetFailedUploadRetention()
@@ -56,6 +63,12 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		time.Now().UTC(), path.Bucket, path.Key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
 		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint, record.Holders,
+		map[string][]holderVersionDocument{},
+	}
+	for key, holders := range record.HolderVersions {
+		for _, holder := range holders {
+			document.HolderVersions[key] = append(document.HolderVersions[key], holderVersionDocument{holder.Key, holder.Version.String()})
+		}
 	}
 	for _, disk := range record.UnerasedDisks {
 		document.UnerasedDisks = append(document.UnerasedDisks, unerasedDiskDocument(disk))
@@ -76,6 +89,12 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		for _, holder := range record.Holders[key] {
 			fmt.Fprintf(output, "not erased: the bytes of %s, which %s shares\n", objectpath.Path{Bucket: path.Bucket, Key: key},
 				objectpath.Path{Bucket: path.Bucket, Key: cmp.Or(holder, "...")})
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(record.HolderVersions)) {
+		for _, holder := range record.HolderVersions[key] {
+			fmt.Fprintf(output, "not erased: the bytes of %s, which version %s of %s shares; that key also has other contents\n",
+				objectpath.Path{Bucket: path.Bucket, Key: key}, holder.Version, objectpath.Path{Bucket: path.Bucket, Key: holder.Key})
 		}
 	}
 	for _, disk := range record.UnerasedDisks {
@@ -106,19 +125,25 @@ func (r *removal) listPurge(ctx context.Context, path objectpath.Path) error {
 	if listErr != nil && !isMissing(listErr) {
 		return listErr
 	}
-	keys, err := r.client.ListUnconfirmedPurges(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
-	switch {
-	case err != nil:
-		return err
-	case len(keys) == 0:
-		return listErr
-	}
-	for _, key := range keys {
-		if _, err := fmt.Fprintf(r.output, "would confirm an unconfirmed purge: %s\n", objectpath.Path{Bucket: path.Bucket, Key: key}); err != nil {
+	for _, listing := range []struct {
+		action   string
+		listKeys func(context.Context, string, string, coset.PurgeOptions) ([]string, error)
+	}{
+		{"confirm an unconfirmed purge", r.client.ListUnconfirmedPurges},
+		{"name the copy or new name of a former key", r.client.ListFormerKeys},
+	} {
+		keys, err := listing.listKeys(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
+		if err != nil {
 			return err
 		}
+		for _, key := range keys {
+			if _, err := fmt.Fprintf(r.output, "would %s: %s\n", listing.action, objectpath.Path{Bucket: path.Bucket, Key: key}); err != nil {
+				return err
+			}
+			listErr = nil
+		}
 	}
-	return nil
+	return listErr
 }
 
 func isMissing(err error) bool {

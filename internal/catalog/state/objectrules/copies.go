@@ -32,6 +32,9 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 		}
 	case original == nil && entry != nil && entry.Object != nil:
 		original = entry.Object
+	case original == nil && !t.HasKeyWithPrefix(append(schema.MakeNamePrefix(schema.TableRetired, bucket.Name, from.Key), from.Version[:]...)):
+		// After InvalidPart the client would encode again what it has read, and the purge would not find that copy.
+		return nil, errcode.New(errcode.NotFound, "version %x of key %q was purged, or its retention has ended", from.Version, from.Key)
 	case original == nil:
 		return nil, errcode.New(errcode.InvalidPart, "version %x of key %q is neither current nor kept", from.Version, from.Key)
 	}
@@ -89,6 +92,7 @@ func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *
 	}
 	t.StoreRecord(schema.MakeReferenceKey(c.lastSource, object.Head), &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
 	if from.IsMoved {
+		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsMoved: true})
 		t.deleteObject(bucket, catalog.DeleteTarget{Key: from.Key})
 	}
 }

@@ -97,8 +97,9 @@ func (v *View) HasName(id segment.ID, key string, isInForce func(*grant.Name) bo
 }
 
 // IsInUse reports whether the segment id belongs to the current version of key, or to one that was current or pinned within retention.
+// A version that was moved counts only while a key that isReadable accepts has its contents.
 // It reads at most catalog.MaxListLimit earlier versions of each kind.
-func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration) bool {
+func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration, isReadable func(key string) bool) bool {
 	hasSegment := func(head segment.ID, partList uint64) bool {
 		// The list of a version without a manifest has each part under its number.
 		var part schema.PartRecord
@@ -109,16 +110,19 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 	if object := v.FindObject(reference.Bucket, key); object != nil && hasSegment(object.Head, object.PartList) {
 		return true
 	}
+	allowsRead := func(head segment.ID, partList uint64) bool {
+		return hasSegment(head, partList) && !v.isMovedAway(reference.Bucket, head, partList, isReadable)
+	}
 	prefix, retiredCount := schema.MakeNamePrefix(schema.TableRetired, reference.Bucket, key), 0
 	for recordKey, retired := range ScanRecords[schema.RetiredRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
-		if hasSegment(schema.GetLastSegmentID(recordKey), retired.PartList) {
+		if allowsRead(schema.GetLastSegmentID(recordKey), retired.PartList) {
 			return true
 		} else if retiredCount++; retiredCount == catalog.MaxListLimit {
 			break
 		}
 	}
 	for object := range v.scanRecentlyUsedKeptVersions(reference, retention) {
-		if object != nil && hasSegment(object.Head, object.PartList) {
+		if object != nil && allowsRead(object.Head, object.PartList) {
 			return true
 		}
 	}

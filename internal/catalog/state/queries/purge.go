@@ -54,22 +54,34 @@ func (v *View) hasBucketRecords(table byte, bucket string) bool {
 	return false
 }
 
+// getPageRange returns the database keys of table that request selects, from its Start on.
+func getPageRange(table byte, request *catalog.ListPurgedRequest) (lower, upper []byte) {
+	selection := request.Purge
+	if start := request.Start; start != nil {
+		selection.Cursor = schema.MakeRetirementKey(table, selection.Bucket, start.Key, start.ID)
+	}
+	return GetPurgeRange(table, &selection)
+}
+
 // ListPurged returns one page of the purged segments whose erasure is not confirmed. The caller needs the rights of a purge.
 func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bool) (*catalog.PurgedPage, error) {
 	selection := request.Purge
 	if _, err := v.GetPurgeableBucket(selection.Bucket, isAdministrator); err != nil {
 		return nil, err
 	}
-	page := new(catalog.PurgedPage)
-	if start := request.Start; start != nil {
-		selection.Cursor = schema.MakeRetirementKey(schema.TablePurged, selection.Bucket, start.Key, start.ID)
+	switch request.Kind {
+	case catalog.RetainedFormerKeys:
+		return v.listFormerKeys(schema.TableRetired, request), nil
+	case catalog.EndedFormerKeys:
+		return v.listFormerKeys(schema.TableFormerKey, request), nil
 	}
-	lower, upper := GetPurgeRange(schema.TablePurged, &selection)
+	page := new(catalog.PurgedPage)
+	lower, upper := getPageRange(schema.TablePurged, request)
 	for key, record := range ScanRecords[schema.PurgedRecord](v, lower, upper) {
 		purged := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
-		var holders []string
+		var holders []catalog.SharedSegment
 		if !record.IsDead && request.AcceptsShared {
-			holders = v.listHolders(selection.Bucket, purged.ID)
+			holders = v.listHolders(selection.Bucket, purged)
 		}
 		if !record.IsDead && holders == nil || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit {
 			page.Next = &purged
@@ -79,9 +91,7 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 			page.Segments = append(page.Segments, purged)
 		}
 		// A page with MaxListLimit long keys fits in a reply. The purge names the other holders once these are gone.
-		for _, holder := range holders[:min(len(holders), catalog.MaxListLimit-len(page.Shared))] {
-			page.Shared = append(page.Shared, catalog.SharedSegment{Key: record.Key, Holder: holder})
-		}
+		page.Shared = append(page.Shared, holders[:min(len(holders), catalog.MaxListLimit-len(page.Shared))]...)
 	}
 	if page.Next == nil && len(page.Segments) == 0 && v.hasKeylessRetention(selection.Bucket) {
 		page.Next = &catalog.PurgedSegment{Key: selection.Key}

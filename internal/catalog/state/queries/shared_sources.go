@@ -1,8 +1,11 @@
 package queries
 
 import (
+	"slices"
+
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -46,12 +49,64 @@ func HasOtherUser(references []Reference, head segment.ID) bool {
 	return false
 }
 
-// listHolders returns the keys that keep the purged segment id of bucket from dying: those that use it and are not being purged.
-func (v *View) listHolders(bucket string, id segment.ID) (keys []string) {
-	for _, reference := range v.ListReferences(id) {
-		if !reference.IsEnded && !v.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, reference.Head), new(schema.PurgedRecord)) {
-			keys = append(keys, reference.Key)
+// isMovedAway reports whether the version of head was moved, and no key that isReadable accepts has its sources in its current version.
+func (v *View) isMovedAway(bucket string, head segment.ID, partList uint64, isReadable func(key string) bool) bool {
+	lastSource := v.FindLastSource(head, partList)
+	if own := new(schema.ReferenceRecord); !v.LoadRecord(schema.MakeReferenceKey(lastSource, head), own) || !own.IsMoved {
+		return false
+	}
+	return !slices.ContainsFunc(v.ListReferences(lastSource), func(reference Reference) bool {
+		if reference.IsEnded {
+			return false
+		}
+		object := v.FindObject(bucket, reference.Key)
+		return object != nil && object.Head == reference.Head && isReadable(reference.Key)
+	})
+}
+
+// listHolders returns the versions that keep the purged segment from dying: those that use it and are not being purged.
+func (v *View) listHolders(bucket string, purged catalog.PurgedSegment) (holders []catalog.SharedSegment) {
+	references := v.ListReferences(purged.ID)
+	for _, reference := range references {
+		if reference.IsEnded || v.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, reference.Head), new(schema.PurgedRecord)) {
+			continue
+		}
+		holders = append(holders, catalog.SharedSegment{
+			Key: purged.Key, Holder: reference.Key, Version: catalog.GetTag(reference.Head), HasOtherContents: v.hasOtherContents(bucket, reference.Key, references),
+		})
+	}
+	return holders
+}
+
+// hasOtherContents reports whether key has an unfinished upload, or a current or kept version that is not among references.
+// It assumes so after catalog.MaxListLimit history entries.
+func (v *View) hasOtherContents(bucket, key string, references []Reference) bool {
+	isOther := func(object *schema.ObjectRecord) bool {
+		return object != nil && !slices.ContainsFunc(references, func(reference Reference) bool { return reference.Head == object.Head })
+	}
+	prefix, entryCount := schema.MakeNamePrefix(schema.TableHistory, bucket, key), 0
+	for _, entry := range ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
+		if entryCount++; isOther(entry.Object) || entryCount == catalog.MaxListLimit {
+			return true
 		}
 	}
-	return keys
+	return isOther(v.FindObject(bucket, key)) || v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableUpload, bucket, key)) ||
+		v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableStream, bucket, key))
+}
+
+// listFormerKeys returns one page of the keys in table, TableRetired or TableFormerKey, whose former sources another version still uses.
+func (v *View) listFormerKeys(table byte, request *catalog.ListPurgedRequest) *catalog.PurgedPage {
+	page, scannedCount := new(catalog.PurgedPage), 0
+	lower, upper := getPageRange(table, request)
+	for key, record := range ScanRecords[schema.RetiredRecord](v, lower, upper) {
+		former := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
+		if scannedCount++; scannedCount > catalog.MaxListLimit {
+			page.Next = &former
+			break
+		}
+		if table == schema.TableFormerKey || HasOtherUser(v.ListReferences(v.FindLastSource(former.ID, record.PartList)), former.ID) {
+			page.Segments = append(page.Segments, former)
+		}
+	}
+	return page
 }

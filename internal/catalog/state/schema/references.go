@@ -19,6 +19,8 @@ type ReferenceRecord struct {
 	PartList uint64
 	// IsEnded is set once the version's retention has ended.
 	IsEnded bool
+	// IsMoved is set once a move has given the version's contents another key.
+	IsMoved bool
 }
 
 func MakeReferencePrefix(lastSource segment.ID) []byte {
