@@ -43,6 +43,7 @@ func newRootCommand() *cobra.Command {
 		sharing.NewGrantCommand(flags),
 		admin.NewCommand(flags),
 		newGatewayCommand(flags),
+		newMountCommand(flags),
 		newBenchCommand(flags),
 		ca.NewCommand(),
 		newDevCommand(),

@@ -1,0 +1,196 @@
+package mount
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+)
+
+const bucket = "mounted"
+
+type fixture struct {
+	*testing.T
+	// other is not the client of the mount.
+	other     *coset.Client
+	directory string
+}
+
+func openClient(t *testing.T, lab *clustertest.Lab) *coset.Client {
+	client, err := coset.Open(t.Context(), lab.ConfigPath, coset.Options{DialContext: lab.DialContext})
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// startMount mounts the prefix with the test's name until the test ends.
+func startMount(t *testing.T, lab *clustertest.Lab) fixture {
+	f := fixture{T: t, other: openClient(t, lab), directory: t.TempDir()}
+	mounted, result := make(chan struct{}), make(chan error, 1)
+	options := Options{
+		Client: openClient(t, lab), Bucket: bucket, Prefix: f.getKey(""), Directory: f.directory,
+		Logger: slog.New(slog.DiscardHandler), OnMounted: func() { close(mounted) },
+	}
+	go func() { result <- Serve(t.Context(), options) }()
+	select {
+	case <-mounted:
+	case err := <-result:
+		require.NoError(t, err)
+	}
+	t.Cleanup(func() {
+		require.NoError(t, <-result)
+		entries, err := os.ReadDir(f.directory)
+		require.NoError(t, err)
+		require.Empty(t, entries)
+	})
+	return f
+}
+
+func (f fixture) getKey(name string) string  { return f.Name() + "/" + name }
+func (f fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
+
+func (f fixture) putText(name, text string) {
+	_, err := f.other.Put(f.Context(), bucket, f.getKey(name), strings.NewReader(text), coset.PutOptions{})
+	require.NoError(f, err)
+}
+
+func (f fixture) readAll(input io.Reader) string {
+	data, err := io.ReadAll(input)
+	require.NoError(f, err)
+	return string(data)
+}
+
+func (f fixture) getStoredText(name string) string {
+	stored, err := f.other.Get(f.Context(), bucket, f.getKey(name))
+	require.NoError(f, err)
+	defer stored.Close()
+	return f.readAll(stored)
+}
+
+func (f fixture) openFile(name string, flags int) *os.File {
+	opened, err := os.OpenFile(f.getPath(name), flags, 0o644)
+	require.NoError(f, err)
+	f.Cleanup(func() { _ = opened.Close() })
+	return opened
+}
+
+func (f fixture) writeText(opened *os.File, text string) {
+	_, err := opened.WriteString(text)
+	require.NoError(f, err)
+}
+
+// runScript runs script in the mount, with an empty local directory as $1.
+func (f fixture) runScript(script string) string {
+	output, err := exec.CommandContext(f.Context(), "bash", "-euc", `cd "$0"; `+script, f.directory, f.TempDir()).CombinedOutput()
+	require.NoError(f, err, "%s", output)
+	return string(output)
+}
+
+func TestMount(t *testing.T) {
+	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("FUSE is unavailable: %v", err)
+	}
+	require.NoError(t, device.Close())
+	lab := clustertest.Start(t, clustertest.Options{}).Administrator
+	require.NoError(t, openClient(t, lab).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
+	for name, test := range map[string]func(fixture){
+		"open file keeps its version":      testOpenFileKeepsVersion,
+		"close and fsync commit":           testCloseAndFsyncCommit,
+		"failed write keeps the old file":  testFailedWriteKeepsOldFile,
+		"close reports a refused commit":   testCloseReportsRefusedCommit,
+		"redirection commits once":         testRedirectionCommitsOnce,
+		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
+	} {
+		t.Run(name, func(t *testing.T) { test(startMount(t, lab)) })
+	}
+}
+
+func testOpenFileKeepsVersion(f fixture) {
+	versions := []string{strings.Repeat("first", 1000), strings.Repeat("longer", 300_000), "short", "written through the mount"}
+	var files []*os.File
+	for index, text := range versions {
+		if index == len(versions)-1 {
+			require.NoError(f, os.WriteFile(f.getPath("a"), []byte(text), 0o644))
+		} else {
+			f.putText("a", text)
+		}
+		files = append(files, f.openFile("a", os.O_RDONLY))
+	}
+	require.NoError(f, f.other.Delete(f.Context(), bucket, f.getKey("a")))
+	require.NoFileExists(f, f.getPath("a"))
+	for index, opened := range files {
+		info, err := opened.Stat()
+		require.NoError(f, err)
+		require.EqualValues(f, len(versions[index]), info.Size())
+		require.Equal(f, versions[index], f.readAll(opened))
+		require.Equal(f, versions[index][2:5], f.readAll(io.NewSectionReader(opened, 2, 3)))
+		require.NoError(f, opened.Close())
+	}
+}
+
+func testCloseAndFsyncCommit(f fixture) {
+	opened := f.openFile("a", os.O_WRONLY|os.O_CREATE)
+	f.writeText(opened, "one")
+	_, err := os.ReadFile(f.getPath("a"))
+	require.ErrorIs(f, err, syscall.EBUSY)
+	require.NoError(f, opened.Sync())
+	require.Equal(f, "one", f.getStoredText("a"))
+	f.writeText(opened, "two")
+	require.NoError(f, opened.Close())
+	require.Equal(f, "onetwo", f.getStoredText("a"))
+	require.NoError(f, f.openFile("empty", os.O_WRONLY|os.O_CREATE).Close())
+	require.Empty(f, f.getStoredText("empty"))
+}
+
+func testFailedWriteKeepsOldFile(f fixture) {
+	f.putText("a", "old")
+	opened := f.openFile("a", os.O_WRONLY|os.O_TRUNC)
+	f.writeText(opened, "new contents")
+	_, err := opened.WriteAt([]byte("x"), 1)
+	require.ErrorIs(f, err, syscall.ENOTSUP)
+	require.ErrorIs(f, opened.Close(), syscall.ENOTSUP)
+	require.Equal(f, "old", f.runScript("cat a"))
+}
+
+func testCloseReportsRefusedCommit(f fixture) {
+	opened := f.openFile("a", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
+	f.writeText(opened, "second")
+	f.putText("a", "first")
+	require.ErrorIs(f, opened.Close(), syscall.ESTALE)
+	require.Equal(f, "first", f.getStoredText("a"))
+}
+
+func testRedirectionCommitsOnce(f fixture) {
+	f.runScript("{ echo one; /bin/true; echo two; } > a; echo one > b; /bin/echo two >> b")
+	require.Equal(f, "one\ntwo\n", f.getStoredText("a"))
+	require.Equal(f, "one\ntwo\n", f.getStoredText("b"))
+	info, err := f.other.Stat(f.Context(), bucket, f.getKey("a"))
+	require.NoError(f, err)
+	require.False(f, info.HasPredecessor)
+}
+
+func testProgramsCopyRenameAndDelete(f fixture) {
+	for _, name := range []string{"run/lane/é b", "run/a", "run/a/hidden", "../outside"} {
+		f.putText(name, name)
+	}
+	require.Equal(f, "run\n", f.runScript("ls"))
+	f.runScript(`cp -r run copy; diff -r run copy; mv copy/a copy/lane/c; test ! -e copy/a; mv copy moved; mkdir empty`)
+	require.Equal(f, "run/a", f.getStoredText("moved/lane/c"))
+	require.Equal(f, "empty\nrun\n", f.runScript("rm -r moved; ls"))
+	require.ErrorIs(f, syscall.Rmdir(f.getPath("run")), syscall.ENOTEMPTY)
+	require.ErrorIs(f, os.Symlink("run", f.getPath("link")), syscall.ENOTSUP)
+	if !testing.Short() {
+		f.runScript(`rsync -r run "$1"; rsync -a --whole-file "$1/run/" synced; diff -r run synced`)
+	}
+}
