@@ -111,6 +111,7 @@ func (d *directory) Create(ctx context.Context, name string, flags, _ uint32, ou
 	if err := handle.startUpload(conditions); err != nil {
 		return nil, nil, 0, d.system.reportError("create", d.prefix+name, err)
 	}
+	child.writerCount.Add(1)
 	child.fillAttributes(&out.Attr)
 	return &child.Inode, handle, fuse.FOPEN_DIRECT_IO, 0
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -19,6 +20,8 @@ const blockBytes = 128 << 10
 type file struct {
 	fs.Inode
 	system *fileSystem
+	// writerCount counts the opens for writing that are not released.
+	writerCount atomic.Int32
 
 	// mutex is acquired after that of a reader or writer.
 	mutex sync.Mutex
@@ -124,6 +127,9 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	} else if flags&syscall.O_TRUNC != 0 {
 		handle.size = 0
 		err = handle.startUpload(coset.Conditions{})
+	}
+	if err == nil {
+		f.writerCount.Add(1)
 	}
 	return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", f.getInfo().Key, err)
 }

@@ -151,6 +151,11 @@ func testCloseAndFsyncCommit(f fixture) {
 	require.Equal(f, "onetwo", f.getStoredText("a"))
 	require.NoError(f, f.openFile("empty", os.O_WRONLY|os.O_CREATE).Close())
 	require.Empty(f, f.getStoredText("empty"))
+
+	idle := f.openFile("a", os.O_WRONLY|os.O_APPEND)
+	require.NoError(f, os.WriteFile(f.getPath("a"), []byte("three"), 0o644))
+	require.Equal(f, "three", f.getStoredText("a"))
+	require.NoError(f, idle.Close())
 }
 
 func testFailedWriteKeepsOldFile(f fixture) {

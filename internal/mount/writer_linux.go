@@ -156,17 +156,11 @@ func (w *writer) truncate(size int64) error {
 		return w.err
 	case size == 0 && w.upload == nil:
 		w.size = 0
-		return w.finishOnError(w.startUpload(coset.Conditions{}))
+		w.err = w.startUpload(coset.Conditions{})
+		return w.err
 	default:
 		return w.finishUpload(refusal{syscall.ENOTSUP, fmt.Sprintf("the size cannot change from %d to %d bytes", w.size, size)})
 	}
-}
-
-func (w *writer) finishOnError(err error) error {
-	if err == nil {
-		return nil
-	}
-	return w.finishUpload(err)
 }
 
 func (w *writer) Read(context.Context, []byte, int64) (fuse.ReadResult, syscall.Errno) {
@@ -178,7 +172,8 @@ func (w *writer) Read(context.Context, []byte, int64) (fuse.ReadResult, syscall.
 func (w *writer) Flush(ctx context.Context) syscall.Errno {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if w.upload != nil {
+	// With several writers, a descriptor in /proc may belong to another one.
+	if w.upload != nil && w.file.writerCount.Load() == 1 {
 		path := w.file.system.getPath(w.file.getInfo().Key)
 		if closer := getThreadID(ctx); hasWritableDescriptor(closer, path) || closer != w.threadID && hasWritableDescriptor(w.threadID, path) {
 			return 0
@@ -197,6 +192,7 @@ func (w *writer) Fsync(context.Context, uint32) syscall.Errno {
 func (w *writer) Release(context.Context) syscall.Errno {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	defer w.file.writerCount.Add(-1)
 	if w.upload == nil {
 		return 0
 	}

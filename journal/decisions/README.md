@@ -40,6 +40,7 @@
 - [Manifests: the catalog's records of extents, and their reader](manifests.md)
 - [A shorter manual](manual.md)
 - [9,000 clients: the leader, connections and the page cache](many-clients.md)
+- [The mount](mount.md)
 - [When the source of a move erases its share](moved-shares.md)
 - [One set of formats for extents, repair, renewal, renames and grants](new-formats.md)
 - [One supported predecessor, and one offline migration](one-predecessor.md)
