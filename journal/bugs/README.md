@@ -258,6 +258,7 @@
 - [A restore reverted a repeated delete without an error](restore/repeated-delete-leaves-no-mark.md)
 - [A restore blocked an unchanged bucket, and blamed the voters](restore/restore-blocks-unchanged-bucket.md)
 - [A restore before the end of the upgrade returned old contents](restore/restore-during-upgrade.md)
+- [A restore left a renamed file under neither name](restore/restore-loses-renamed-file.md)
 - [The restore's commands omitted steps and losses](restore/restore-procedure.md)
 - [A restored catalog returned old contents, and expired what a newer backup holds](restore/restore-returns-old-contents.md)
 - [A restore reused numbers that servers, labs and exports remember](restore/restore-reuses-numbers.md)

@@ -198,3 +198,31 @@ func TestCopyChecksItsOriginal(t *testing.T) {
 	h.requireCode(errcode.OK, catalog.Mutation{AcceptLostCommits: &catalog.Empty{}})
 	h.requireCode(errcode.Unavailable, h.makeCopy("copy", "key", false))
 }
+
+// TestMovedHeadsLiveAsLongAsTheirSources covers what the restore of a backup from before any of the moves needs.
+func TestMovedHeadsLiveAsLongAsTheirSources(t *testing.T) {
+	for kind := range 3 {
+		for _, isPurged := range []bool{false, true} {
+			h := newHarness(t)
+			h.commitKind("0", kind)
+			var heads []segment.ID
+			for index := range 3 {
+				heads = append(heads, h.FindObject(testBucket, fmt.Sprint(index)).Head)
+				h.requireCode(errcode.OK, h.makeCopy(fmt.Sprint(index), fmt.Sprint(index+1), true))
+				h.advanceClock(2 * testRetention)
+			}
+			for _, head := range heads {
+				require.NotNil(t, h.FindSegment(head), "kind %d", kind)
+			}
+			if isPurged {
+				require.Equal(t, []string{"3"}, h.purgeKey("1"))
+				require.Empty(t, h.purgeKey("3"))
+				require.Empty(t, h.purgeKey("1"))
+				require.Nil(t, h.FindSegment(heads[1]))
+			} else {
+				h.requireCode(errcode.OK, makeDelete("3"))
+			}
+			h.requireNoSegments()
+		}
+	}
+}

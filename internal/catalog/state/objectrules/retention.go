@@ -1,6 +1,7 @@
 package objectrules
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -58,11 +59,25 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 	lastSource, partList := t.FindLastSource(due.Segment, due.PartList), due.PartList
 	references := t.ListReferences(lastSource)
 	isShared, isErasureAwaited := queries.HasOtherUser(references, due.Segment), isPurged || t.hasSharedPurge(due.Bucket, lastSource, references)
-	// A plain version is itself the source of its copies.
-	keepsHead := isShared && lastSource == due.Segment
+	// A plain version is itself the source of its copies. A restore of a backup from before a move needs the moved version's head.
+	isMoved := slices.ContainsFunc(references, func(reference queries.Reference) bool { return reference.Head == due.Segment && reference.IsMoved })
+	keepsHead := isShared && (lastSource == due.Segment || isMoved && !isPurged)
 	unregister := func(id segment.ID, record *schema.SegmentRecord) {
 		if t.UnregisterSegment(id, record, isErasureAwaited); id == lastSource {
 			t.removeReferences(due.Bucket, lastSource, references)
+		}
+	}
+	for _, reference := range references {
+		if isShared || !reference.IsMoved || reference.Head == due.Segment || reference.Head == lastSource {
+			continue
+		}
+		if kept := t.FindSegment(reference.Head); kept != nil {
+			unregister(reference.Head, kept)
+			t.deletePages(reference.Head)
+			markDead(reference.Head)
+			if budget--; budget == 0 {
+				return 0
+			}
 		}
 	}
 	if record != nil && !keepsHead {

@@ -19,7 +19,7 @@ type ReferenceRecord struct {
 	PartList uint64
 	// IsEnded is set once the version's retention has ended.
 	IsEnded bool
-	// IsMoved is set once a move has given the version's contents another key.
+	// IsMoved is set once a move has given the version's contents another key. Unless it is purged, its head then lives as long as the sources.
 	IsMoved bool
 }
 
