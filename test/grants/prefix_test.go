@@ -204,3 +204,21 @@ func TestInvalidGrantsAreRefused(t *testing.T) {
 		require.Empty(f, f.owner.runCommand(0, "grant list genomes"))
 	})
 }
+
+func TestStartingVoterDoesNotRefuseRecipient(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "put - genomes/shared/file")
+		f.createGrant("shared/", "read", "1h")
+		f.Kill(clustertest.AllServers)
+		voter := f.GetConfig().InitialVoters[0]
+		f.Launch(voter.String())
+		for range 50 {
+			ctx, cancel := context.WithTimeout(f.Context(), 100*time.Millisecond)
+			reply, err := catalog.LookupEndpoint.Call(ctx, f.visitor.session.Transport, voter, &catalog.LookupRequest{Bucket: bucket, Key: "shared/file"})
+			require.True(f, err != nil || reply.Value == nil)
+			require.NotErrorIs(f, err, errcode.ErrPermission)
+			<-ctx.Done()
+			cancel()
+		}
+	})
+}

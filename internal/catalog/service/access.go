@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
@@ -72,14 +73,29 @@ func authorizeUpload(peer *identity.Peer, upload *catalog.UploadReference) error
 // withGrants gives handler a caller that also has the permission which a prefix grant supplies for that one request.
 func withGrants[Request, Value any](s *Service, handler func(context.Context, *identity.Peer, *Request) (*Value, error),
 ) func(context.Context, *identity.Peer, *Request) (*Value, error) {
-	return func(ctx context.Context, peer *identity.Peer, request *Request) (_ *Value, err error) {
-		if need := grantaccess.FindNeed(peer, request); need != nil && s.getMap().HasFormat5() {
-			if peer, err = need.Apply(peer, s.grants.Check(ctx, need.Check)); err != nil {
-				return nil, err
-			}
+	return func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
+		need := grantaccess.FindNeed(peer, request)
+		if need == nil {
+			return handler(ctx, peer, request)
+		}
+		hasFormat5, err := s.checkFormat5(ctx)
+		if hasFormat5 {
+			peer, err = need.Apply(peer, s.grants.Check(ctx, need.Check))
+		}
+		if err != nil {
+			return nil, err
 		}
 		return handler(ctx, peer, request)
 	}
+}
+
+// checkFormat5 returns false only after a linearizable read, because a server that has just started has no map, or an old one.
+func (s *Service) checkFormat5(ctx context.Context) (bool, error) {
+	if s.getMap().HasFormat5() {
+		return true, nil
+	}
+	cluster, err := readLinearizable(ctx, s, func(view *queries.View) (*schema.ClusterRecord, error) { return view.GetCluster(), nil })
+	return err == nil && cluster.Map.HasFormat5(), err
 }
 
 func (s *Service) registerGrants() {

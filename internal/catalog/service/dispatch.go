@@ -49,7 +49,8 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 	})
 	return func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 		lineage, id, person := catalog.SplitRequestBody(request.Body)
-		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(lineage)) {
+		// Without a map, the server cannot tell whether the audit record may name the person.
+		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(lineage)) || person != "" && s.getMap() == nil {
 			return transport.Response{Header: codec.Marshal(new(catalog.Reply[Value]))}, nil
 		}
 		// A leader of release 0.4.0 would refuse the longer audit records.
