@@ -92,15 +92,17 @@ func canFitPlacements(sizes, capacities []int64) bool {
 // listReceivers returns the groups that can take the placements of source, and for each its fullest server's free
 // bytes beyond the reserve.
 func (s *clusterState) listReceivers(source *topology.Group) (receivers []topology.GroupID, capacities []int64) {
-	for _, report := range s.Groups {
-		group, status := s.config.FindGroup(report.Group), s.Map.FindGroup(report.Group)
-		if group == nil || status == nil || group.ID == source.ID || group.Zone != source.Zone || status.State != topology.GroupActive {
+	for _, status := range s.Map.Groups {
+		group := s.config.FindGroup(status.ID)
+		if group == nil || group.ID == source.ID || group.Zone != source.Zone || status.State != topology.GroupActive {
 			continue
 		}
 		var free []int64
-		for slot, member := range report.Members {
+		// A new leader has no report of the group yet. The map and the servers' own answers then decide.
+		reportIndex := slices.IndexFunc(s.Groups, func(report catalog.GroupStatus) bool { return report.Group == group.ID })
+		for slot, member := range status.Servers {
 			server := topology.ServerID{Group: group.ID, Slot: uint8(slot)}
-			if member.Up && status.Servers[slot].Up && s.isAccepting(server) {
+			if member.Up && (reportIndex < 0 || s.Groups[reportIndex].Members[slot].Up) && s.isAccepting(server) {
 				free = append(free, max(0, s.servers[server].FreeBytes-s.servers[server].ReservedBytes))
 			}
 		}

@@ -15,6 +15,12 @@ import (
 
 // checkDrain checks the drain of a group among 11. Placement 1 has 1000 bytes, and placement 3 has 500. freeBytes holds the receivers.
 func checkDrain(drained topology.GroupID, placements []topology.Placement, freeBytes map[topology.GroupID]int64) error {
+	state := newDrainState(placements, freeBytes)
+	_, err := state.describePossibleDrain(state.config.FindGroup(drained))
+	return err
+}
+
+func newDrainState(placements []topology.Placement, freeBytes map[topology.GroupID]int64) *clusterState {
 	state := &clusterState{config: identitytest.NewConfig(11), servers: detailsByServer{}, Status: &catalog.Status{
 		Placements: map[topology.PlacementID]catalog.PlacementTotals{1: {ShareBytes: 1000}, 3: {ShareBytes: 500}},
 		Map:        &topology.Map{Placements: placements},
@@ -28,8 +34,18 @@ func checkDrain(drained topology.GroupID, placements []topology.Placement, freeB
 			state.servers[server] = &membership.Status{FreeBytes: free}
 		}
 	}
-	_, err := state.describePossibleDrain(state.config.FindGroup(drained))
-	return err
+	return state
+}
+
+func TestDrainNeedsNoReportAfterAnElection(t *testing.T) {
+	state := newDrainState([]topology.Placement{{ID: 1, Groups: []topology.GroupID{0, 1, 2, 3, 4}}}, map[topology.GroupID]int64{5: 1000})
+	state.Groups = nil
+	_, err := state.describePossibleDrain(state.config.FindGroup(0))
+	require.NoError(t, err)
+	delete(state.servers, topology.ServerID{Group: 5, Slot: 1})
+	delete(state.servers, topology.ServerID{Group: 5, Slot: 2})
+	_, err = state.describePossibleDrain(state.config.FindGroup(0))
+	require.ErrorContains(t, err, "no other group")
 }
 
 func TestDrainCountsUnfinishedMovesOfALostGroup(t *testing.T) {
