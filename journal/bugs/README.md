@@ -206,6 +206,7 @@
 - [`coset-deploy install` ignored files that it could not read](operations/deploy-ignores-unreadable-files.md)
 - [`coset-deploy` could install the bootstrap marker twice](operations/deploy-keeps-bootstrap-marker.md)
 - [`doctor` did not name a server that missed the upgrade](operations/doctor-omits-earlier-release.md)
+- [A drain was refused just after an election](operations/drain-refused-after-election.md)
 - [A dry run accepted a configuration that apply-config refused](operations/dry-run-accepts-refused-configuration.md)
 - [status was healthy while full disks refused ordinary files](operations/healthy-with-full-disks.md)
 - [A refused configuration spread and stopped the catalog](operations/refused-configuration-spreads.md)
