@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/gateway/admission"
 	"github.com/tinmoor/coset/internal/gateway/byterange"
@@ -64,6 +65,31 @@ func TestDownloadsSendFetchedBytesBeforeReleasingReservation(t *testing.T) {
 			require.Equal(t, data[:rangeSize], response.Body.Bytes())
 		}
 		require.Less(t, float64(client.GetStatistics().FetchedBytes)/(downloadCount*rangeSize), 1.6, "share bytes per delivered byte")
+	})
+}
+
+func TestOverloadRefusesOnlyNewShortReads(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		clienttest.PutData(t, client, "key", clienttest.GenerateData("key", 2000))
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Reads, PathContains: "/shares", Delay: 40 * time.Millisecond}, clustertest.AllServers)
+		var reads errgroup.Group
+		for readCount := 0; client.CheckReadCapacity() == nil; readCount++ {
+			require.Less(t, readCount, 1000, "reads without a refusal")
+			reads.Go(func() error {
+				_, err := clienttest.ReadData(t.Context(), client, "key")
+				return err
+			})
+			time.Sleep(4 * time.Millisecond)
+		}
+		g := &Gateway{client: client}
+		r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/bucket/key", nil))
+		require.ErrorIs(t, g.getObject(r), coset.ErrOverloaded)
+		r.Header.Set("Range", "bytes=8388608-16777215")
+		require.NoError(t, g.checkReadCapacity(r))
+		require.NoError(t, reads.Wait(), "reads that have begun")
+		require.NoError(t, client.CheckReadCapacity())
 	})
 }
 

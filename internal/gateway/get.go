@@ -17,6 +17,9 @@ import (
 	"github.com/tinmoor/coset/internal/httpserver"
 )
 
+// minBulkRangeLength is below the part size with which S3 clients download in parallel.
+const minBulkRangeLength = 1 << 20
+
 // selection is what a GetObject or HeadObject request asks for.
 type selection struct {
 	byterange.Range
@@ -26,6 +29,9 @@ type selection struct {
 
 // getObject serves GetObject and HeadObject. The whole response comes from the version that pinObject returns.
 func (g *Gateway) getObject(r *request) error {
+	if err := g.checkReadCapacity(r); err != nil {
+		return err
+	}
 	if err := g.offerVersionRegion(r); err != nil {
 		return err
 	}
@@ -98,6 +104,15 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	httpserver.SetResetOnClose(r.getConnection(), http.NewResponseController(r.writer).Flush() != nil)
 	return nil
+}
+
+// checkReadCapacity refuses a GET while the servers are overloaded, unless it names a long range or a part: that is usually part of a parallel
+// download that has begun.
+func (g *Gateway) checkReadCapacity(r *request) error {
+	if _, length := byterange.Estimate(r.Header.Get("Range")); r.Method != http.MethodGet || length >= minBulkRangeLength || r.query.Has("partNumber") {
+		return nil
+	}
+	return g.client.CheckReadCapacity()
 }
 
 // asksForRange includes bytes=0-, with which a reader seeks back to the start of its open file.

@@ -8,6 +8,7 @@
 - [Catalog requests: retries, lookups and moves](catalog-requests.md)
 - [A catalog of 50 million entries](catalog-scale.md)
 - [Certificates without delivery](certificate-renewal.md)
+- [A client's reads under overload](client-admission.md)
 - [Client reads: trust, hedging and read-ahead](client-reads.md)
 - [One window per client](client-window.md)
 - [Client writes: stragglers, retries and memory](client-writes.md)

@@ -45,7 +45,7 @@ For 150 seeks and 200 MB per second, computed:
 | 200% | 108, including the time to drain | 10.1; 30.5 s | 0 |
 | 30% again | 57 | 74; 143 ms | 0 |
 
-The servers recover at once. The wait is now in the clients, which repeat every refused request until it succeeds. So the targets for goodput and latency need admission in the client too.
+The servers recover at once. The wait is now in the clients, which repeat every refused request until it succeeds. So the targets for goodput and latency need [admission in the client](client-admission.md) too.
 
 ## What remains
 

@@ -1,6 +1,7 @@
 package download
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -42,6 +43,9 @@ type fetchState struct {
 	// digestSources, if set, starts together with the first requests.
 	digestSources *digestQuery
 	cancel        context.CancelFunc
+	// hasSlot is set if the fetch is interactive, and so got a slot of the limiter at startTime.
+	startTime time.Duration
+	hasSlot   bool
 
 	// mutex guards the fields below, and bodies.
 	fetchPlan
@@ -52,6 +56,8 @@ type fetchState struct {
 	// planTime is when the fetch last requested shares or was overdue, and responseTime when the last share arrived.
 	planTime, responseTime time.Duration
 	failures               transfer.FailureCounter
+	// medianLatency is maxLatency of the first half of the shares. A few slow servers do not raise it.
+	medianLatency time.Duration
 	// Once isFinished is set, responses are discarded.
 	isFinished, isReleased bool
 }
@@ -92,12 +98,20 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 	if f.bodyLength > transfer.BulkMessageSize {
 		f.message.Priority = transport.Bulk
 		callContext, f.cancel = context.WithCancel(callContext)
+	} else if isUrgent {
+		release, err := f.downloader.Limiter.Acquire(ctx, f.downloader.Timeout)
+		if err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+		defer release()
+		f.startTime, f.hasSlot = wait.GetMonotonicTime(), true
 	}
 	f.flight.Reset(callContext, f.downloader.Window, f.servers, f.calls, f.bodyLength, isUrgent)
 	defer f.finish()
 	fetchCount := f.downloader.fetchCount.Add(1)
 	defer f.downloader.fetchCount.Add(-1)
-	f.usesSpares = isUrgent && f.digestSources == nil && fetchCount <= maxSpareFetchCount && f.flight.HasRoom(f.code.GetDimension()+spareRank)
+	f.usesSpares = isUrgent && f.digestSources == nil && fetchCount <= maxSpareFetchCount && !f.downloader.Limiter.IsLimited() &&
+		f.flight.HasRoom(f.code.GetDimension()+spareRank)
 	for {
 		additions, isComplete, err := f.planRequests(getDeadline())
 		if isComplete || err != nil {
@@ -127,13 +141,15 @@ func (f *fetch) planRequests(deadline time.Duration) (additions mrlrc.ShareSet, 
 	isOverdue := !f.requested.IsEmpty() && now >= f.getOverdueTimeLocked(now)
 	// Dials time out on an overloaded link, and a new fetch would load it again with the shares that have arrived.
 	isLinkSlow := f.maxLatency > transfer.FrozenTimeout && now-f.responseTime < f.downloader.Timeout/2
+	// A new fetch would also make overloaded disks read those shares again.
+	isCongested := isLinkSlow || f.isOverloaded() && now <= deadline
 	switch {
 	case f.isComplete(isOverdue):
 		return additions, true, nil
 	// The remaining answers may turn a shortage into a final refusal, so they get until the fetch is overdue.
-	case f.getPending().IsEmpty() && !f.canComplete(mrlrc.ShareSet{}, isLinkSlow), f.isExpiredLocked(now, deadline),
+	case f.getPending().IsEmpty() && !f.canComplete(mrlrc.ShareSet{}, isCongested), f.isExpiredLocked(now, deadline),
 		// A call to an unreachable server ends only with its dial. Meanwhile the segment may have moved.
-		isOverdue && !f.canComplete(f.downloader.findUnreachable(f.servers, f.getPending()), isLinkSlow):
+		isOverdue && !f.canComplete(f.downloader.findUnreachable(f.servers, f.getPending()), isCongested):
 		return additions, false, f.explainShortage()
 	case isOverdue:
 		// On a fast link, repeated requests must not keep the fetch alive beyond deadline.
@@ -211,6 +227,9 @@ func (f *fetch) recordShareLocked(call *transport.Call, body []byte, latency tim
 	hadHalfOfShares := f.hasHalfOfShares()
 	f.received.Add(call.Tag)
 	f.bodies[call.Tag], f.responseTime, f.maxLatency = body, wait.GetMonotonicTime(), max(f.maxLatency, latency)
+	if !hadHalfOfShares {
+		f.medianLatency = f.maxLatency
+	}
 	if (f.digestSources != nil || f.isExhaustive) && isUnverified(call) {
 		f.unverified.Add(call.Tag)
 	}
@@ -237,6 +256,11 @@ func (f *fetch) recordFailureLocked(call *transport.Call, err error) {
 	if code == errcode.Unavailable || code == errcode.Overloaded {
 		f.retryable.Add(call.Tag)
 	}
+	if code == errcode.Overloaded {
+		if f.overloaded.Add(call.Tag); f.hasSlot && f.isOverloaded() {
+			f.downloader.Limiter.RecordRefusal(f.startTime)
+		}
+	}
 	wait.SendSignal(f.signal)
 }
 
@@ -247,7 +271,15 @@ func (f *fetch) finish() {
 	f.timer.Stop()
 	f.refused = f.refused.Subtract(f.received)
 	faulty, isComplete := f.refused.Union(f.late.Intersect(f.getPending()).Subtract(f.down)), f.hasRank(f.received)
+	if f.isOverloaded() {
+		// An overload of the cluster is no fault of a server.
+		f.refused = f.refused.Subtract(f.overloaded)
+		faulty = f.refused
+	}
 	f.mutex.Unlock()
+	if isComplete && f.hasSlot {
+		f.downloader.Limiter.RecordCompletion(f.startTime, f.medianLatency-f.downloader.Window.GetEstimate().RoundTrip)
+	}
 	if f.cancel != nil {
 		f.cancel()
 	}

@@ -32,6 +32,8 @@ type fetchPlan struct {
 	requested, received, failed mrlrc.ShareSet
 	// retryable holds the failed shares that another request may get.
 	retryable mrlrc.ShareSet
+	// overloaded holds the shares whose server has answered errcode.ErrOverloaded.
+	overloaded mrlrc.ShareSet
 	// late holds the shares that were outstanding when the fetch was overdue.
 	late       mrlrc.ShareSet
 	hedgeCount int
@@ -61,15 +63,18 @@ func (p *fetchPlan) getExpectedLatency() time.Duration {
 	return p.maxLatency
 }
 
+// isOverloaded reports whether more servers have refused for overload than one group, or the lying servers, can account for.
+func (p *fetchPlan) isOverloaded() bool { return p.overloaded.Count() > p.code.GetShape().GroupSize }
+
 func (p *fetchPlan) isComplete(isOverdue bool) bool {
 	return p.hasRank(p.received) && (!p.isExhaustive || isOverdue || p.getPending().IsEmpty())
 }
 
 // canComplete reports whether rank k remains without the failed shares and the outstanding ones of unreachable servers.
-// With isLinkSlow, the client's own link may have caused the retryable failures, so those shares still count.
-func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet, isLinkSlow bool) bool {
+// With isCongested, the client's own link or an overload may have caused the retryable failures, so those shares still count.
+func (p *fetchPlan) canComplete(unreachable mrlrc.ShareSet, isCongested bool) bool {
 	remaining := p.code.GetShape().GetAllShares().Subtract(p.failed).Subtract(unreachable)
-	if isLinkSlow {
+	if isCongested {
 		remaining = remaining.Union(p.retryable)
 	}
 	return p.hasRank(remaining)

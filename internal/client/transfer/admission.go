@@ -41,11 +41,15 @@ func (a Admission) Acquire(ctx context.Context) (release func(), err error) {
 				"the operation waited %s behind others of this client and was not started; start fewer at once", a.timeout)
 		}
 	}
-	freeSlot := func() { <-a.slots }
+	return startLease(func() { <-a.slots }), nil
+}
+
+// startLease calls freeSlot once: at release, or after admissionLease.
+func startLease(freeSlot func()) (release func()) {
 	lease := time.AfterFunc(admissionLease, freeSlot)
 	return func() {
 		if lease.Stop() {
 			freeSlot()
 		}
-	}, nil
+	}
 }

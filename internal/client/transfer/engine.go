@@ -23,9 +23,10 @@ type Options struct {
 // Engine holds what the transfers of one client share. It is safe for concurrent use.
 type Engine struct {
 	Options
-	Window *window.Window
-	Budget *memory.Budget
-	Health HealthTable
+	Window  *window.Window
+	Budget  *memory.Budget
+	Health  HealthTable
+	Limiter *FetchLimiter
 
 	// backgroundCount counts the batches and reports that a server has yet to answer. idleSignal is sent when it reaches 0.
 	backgroundCount atomic.Int64
@@ -34,7 +35,7 @@ type Engine struct {
 
 // NewEngine returns an Engine. It does no I/O.
 func NewEngine(options Options) *Engine {
-	engine := &Engine{Options: options, Window: window.New(options.Transport), idleSignal: make(chan struct{}, 1)}
+	engine := &Engine{Options: options, Window: window.New(options.Transport), Limiter: NewFetchLimiter(), idleSignal: make(chan struct{}, 1)}
 	engine.Budget = memory.NewBudget(options.MemoryLimit, engine.Window)
 	return engine
 }
