@@ -34,20 +34,25 @@ that exits without `close` gets no error; only the mount's log has it.
 
 ## Measured
 
-On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a load average above 200. The times are only indications.
+On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a load average of 160 to 300. The times are only indications.
 
 | Trial | Result |
 |---|---|
 | `samtools sort`, `index`, `view`; `bcftools view`, `index`; `tabix`; `cp -r`; `rsync -a --whole-file` | The checksums of a local disk, also without one group |
 | 60 runs of `samtools view`, `sort`, `bcftools view`, `cp -r` and `rsync` during 100 overwrites, half of them without one group | Each gave the result of one whole version |
 | A read 35 s after an overwrite, with a retention of 15 s | The opened version |
-| 500 MiB, `cat` | 2.08, 1.53, 2.48 s |
-| The same, `coset get - >/dev/null`, alternately | 2.03, 1.20, 1.12 s; through a pipe 2.45, 2.19, 1.68 s |
+| `close` with all servers stopped | EIO after 31 s; the old version remains |
+| `ls` of 100,000 files; the target is 3 s | 1.99, 1.96, 1.54 s |
+| 500 MiB, `cat FILE >/dev/null` | 1.17, 1.29, 1.25, 1.30 s |
+| The same, `coset get KEY - >/dev/null`, alternately | 0.65, 0.49, 0.56, 0.65 s. **The mount reaches 47%; the target is 80%.** |
+| The same, `coset get` through a pipe | 1.23, 0.94, 1.13, 1.12 s, of which the mount reaches 88% |
+| The same, `dd` with blocks of 32 KiB, 128 KiB and 1 MiB, in a later run | About 2.4, 1.5 and 1.5 s, so a larger `st_blksize` would gain nothing |
 | Peak resident memory, with 500 MiB written and read, then 200 readers and 100 writers | 365 MiB, at a limit of 256 MiB plus 104 MiB for the runtime |
 
 ## What remains
 
-- Timings on a quiet machine, `ls` of 100,000 files, the comparison with `rclone mount`, and a Snakemake workflow. The genomics tools were run by hand, not by a committed test.
+- The sequential rate, which has not been profiled. The mount's read-ahead starts small, and it copies each byte twice more than `coset get`.
+- Timings on a quiet machine, the comparison with `rclone mount`, and a Snakemake workflow. The genomics tools were run by hand, not by a committed test.
 - `ls -l` makes lookups for each file. A listing is held in memory, and refused above 1,000,000 entries.
 - Modes and times are ignored, and the sealed ones are not shown, so `rsync -a` copies every file again. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
