@@ -34,6 +34,35 @@ The limits are counted as follows.
 The machines mostly wait, and only three resources are saturated: the voters' disks, the disks of a group in a local repair, and the clients' cores at 2,660 operations/s. So the order of work is: the
 audit records and the handshakes; repair in disk order; and one extent per upload, with no read-back and more bytes in flight.
 
-## With extents, lanes and repair in disk order
+## With extents, lanes and repair in disk order: 9c0ccf9
 
 The same run must show what these changes gain at full size. A group's rebuild on 600 processes did not finish on one saturated machine, and only more cores can tell overload from a bug.
+
+The machines were others, with less stolen time: 2 to 3% on the median one, against 6 to 12%. So part of each gain is theirs. The limits of transfers are counted again, with this run's time of the generator and the tunnel.
+
+| Phase | Time; limit | Half; 90%; last | Requests: p50; p99 | Until the 90%: computing; disks; sending, per median machine | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| Write 203 GB | 105 s; 28 s | Clients: 60; 71; 105 s | A file: 11; 44 s | Clients 40%, servers 31%; 15%, voters 70%; 2.0 Gbit/s | 16 of a gateway's 20 parts wait for their extent's acknowledgement | A slower machine, with 32% stolen |
+| Read them | Over 152 s; 19 s | Clients: 38; 45; over 152 s | A file: 7; 111 s | 44%, 19%; 10%; 1.2 Gbit/s | 10 fetches per gateway wait, while only 0.06 reads per server are on disk: the network | The same machine read under 10 MB/s per file, with one core busy throughout, and was stopped. Its tunnel is the likely cause; that was not shown |
+| 300 cold ranges/s | | | 37; 152 ms, against 47 | 8%, 7%; 19%, voters 68% | Disks. A range still costs 61 seeks, but only 0.5 MB of reads | |
+| Rebuild a server | 47 s; 5 s | Disks: 39; 44; 44 s | | Its machine 59%, with 19% stolen; its group's disks 22%, at 13 seeks/s | The throttle, the pacer and new connections | No tail |
+| 9,000 clients, 266 small files/s | | | Read 137; 541 ms. Write 225; 763 ms | 42%, 37%; 21%, **voters 93%** | The voters' disks. Repair and moves ran beside it | |
+| Lose a group plus 2 | **No result** | | 230 of 17,881 ranges were refused | Servers 20%; 21% | 16 steps per server wait in the throttle | See below |
+
+A range's median is below the computed limit because the voters and some shares are in the client's zone, and some pages are cached. 2,660 operations/s were not tried again.
+
+**The last phase exceeded the machines.** Each had 24 GB for 15 servers and their files on tmpfs. A server in a repair now reaches 1.0 to 1.5 GB, against limits of 512 MiB for transfers and as much for repair,
+so the kernel killed about 25 servers, far more than any promise covers. The first died after the single rebuild. The next run needs 2 GB per server beside the files.
+
+**Whole files fill groups unevenly.** With one placement per file and 200 files, the groups held 4.6 to 12 GB, and 8 of them reached their reserve. That started moves, which ran beside the later phases. With parts on
+placements of their own, none had filled. At 2 million files the spread vanishes, but a small cluster sees it.
+
+## What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| Transfers take about 2.5 times their limit until the 90% | Neither cores nor disks are half busy. A part waits for its extent's sync and catalog entry, and a reader has too little in flight for this network |
+| A server's rebuild runs at 14 MB/s | Seeks fell from 134 to 13 per second and disk, so the disks are no longer the limit. Steps wait in the throttle, which is unchanged. It limits both the links and the CPU time, and here 15 servers share 6 cores with the tunnel; which of the two applied was not recorded. Virtual time without those limits gives [136 MB/s](repair-order.md) |
+| The voters' disks are saturated at 266 operations/s | Each first read and each write syncs on the voters. Group commit absorbs more load, but every request waits for a busy disk |
+| A cold range costs 61 seeks | A gateway without the file's key fetches a key block from 54 servers. The fleet's disks saturate at 1,450 such ranges per second |
+| 9,000 clients starting within 10 s | At the measured 2.3 ms per connection, their handshakes alone need 16 s of the clients' 80 cores |
