@@ -248,6 +248,7 @@
 - [A small memory_limit stopped the rebuild of a group](repair/small-memory-limit.md)
 - [A drain that relied on a split did not end](repair/split-overfills-fullest-disk.md)
 - [A restore or a concurrent command brought back a pause of repair](repair/stale-repair-settings.md)
+- [Shares on a standby were unusable](repair/standby-shares-are-unusable.md)
 
 ## `restore`
 

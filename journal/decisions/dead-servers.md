@@ -45,7 +45,8 @@ The map names the holder, and the transport dials it. A machine that holds no sl
 
 - Any standby gets its slot once that is overdue.
 - A primary also gets it from a working spare. The coordinator first counts the spare as down, if the other 14 take shares and none is being rebuilt. The leader changes the holder once a survey has found those 14 complete.
-  So the write rule holds without either machine.
+  No commit counts a spare that is down. So the write rule holds without either machine.
+- While a segment of the group is unreadable, the machines of a slot alternate.
 
 A spare is never a voter or an arbiter, so [those proofs](arbiter-groups.md) keep one machine per ID. With two spares serving in each of 5 groups, the loss of a group plus 2 leaves 50 arbiters; 46 suffice.
 
@@ -102,7 +103,7 @@ Tinmoor needs **80 spares, restocked monthly**. Without spares, 2.6 groups would
 - **Three dead slots at once** leave too few signers, and the group moves as before. So does a third death beside two serving spares, until one of them has become a primary. One silent liar has that effect at the second death.
 - **A spare is bound to its slot for good**, also after the primary has returned.
 - **A primary that returns with an empty disk** gets its slot too, which costs a second rebuild. `replace-server --address` makes the spare the primary instead.
-- **A write that began before the spare was excluded** can commit with its acknowledgement and 13 others, until the holder changes. Repair then restores the 14th share, and the spare keeps its own.
+- **A standby's shares** are usable only [after a change of the holder](../bugs/repair/standby-shares-are-unusable.md).
 - A purge counts a standby's disk as retired, although it erases the shares too.
 - `admin restart` and the check of releases reach holders only. Restart standbys separately.
 - `doctor` reports a spare with two claims only as down. The signers log the cause.

@@ -38,10 +38,32 @@ type UnreadableKey struct {
 	Dimension   int `json:"dimension"`
 	// SilentServerCount counts the servers of the cluster that did not answer, and so may hold further shares.
 	SilentServerCount int `json:"silent_server_count"`
+	// StandbyCount counts the running machines that have a share index but hold no slot. No probe covers their shares.
+	StandbyCount int `json:"standby_count,omitempty"`
 }
 
-// IsLost reports whether every server has answered, and all their shares together do not suffice.
-func (k *UnreadableKey) IsLost() bool { return k.SilentServerCount == 0 && k.ClusterRank < k.Dimension }
+// IsLost reports whether every server has answered, no standby runs, and all shares together do not suffice.
+func (k *UnreadableKey) IsLost() bool {
+	return k.SilentServerCount == 0 && k.StandbyCount == 0 && k.ClusterRank < k.Dimension
+}
+
+// countStandbys omits free spares. Until the standbys have had the time to report to a new leader, it assumes one per bound spare.
+func countStandbys(config *topology.Config, status *catalog.Status) (count int) {
+	if status.TermDuration < catalog.GetStandbyTimeout(&config.Timing) {
+		for _, id := range config.ListSpares() {
+			if status.Map.FindSpare(id) != nil {
+				count++
+			}
+		}
+		return count
+	}
+	for _, standby := range status.Standbys {
+		if standby.Slot != nil {
+			count++
+		}
+	}
+	return count
+}
 
 // unreadableSegments holds, by bucket and segment, an UnreadableKey without its key.
 type unreadableSegments map[string]map[segment.ID]UnreadableKey
@@ -146,7 +168,12 @@ func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Sess
 	if err != nil {
 		return err
 	}
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	for position, key := range keys {
+		key.StandbyCount = countStandbys(config, status)
 		if placements[position] != placement.ID {
 			continue
 		}

@@ -103,6 +103,8 @@ func (r *Report) adviseOnUnreadableFiles() string {
 		return "wait; the restored catalog is still locating shares"
 	case r.ServersUp < r.ServersTotal:
 		return "start the servers that are down, with their disks; coset admin list-unreadable names the files"
+	case r.hasStandby():
+		return "delete nothing: " + StandbyAdvice
 	default:
 		return "every server is up, so run coset admin list-unreadable, then write those keys again or delete them"
 	}

@@ -62,6 +62,21 @@ func (r *Report) addSpares(config *topology.Config, status *catalog.Status) {
 	}
 }
 
+// StandbyAdvice applies to unreadable files while a machine that has served a slot is a standby.
+const StandbyAdvice = "a standby may store the missing shares, and gets its slot within the grace period; keep the keys and check again then"
+
+// hasStandby reports whether a machine that holds no slot may store shares.
+func (r *Report) hasStandby() bool {
+	for server := range r.AllServers() {
+		if server.IsPrimaryReturning {
+			return true
+		}
+	}
+	return slices.ContainsFunc(r.Spares, func(spare SpareReport) bool {
+		return spare.State == SpareStandby || spare.State == SpareUnknown && spare.Server != nil
+	})
+}
+
 // DescribeSpares returns a clause such as "17 of 20 free; g03x00 serves as g03s07", or "" for a cluster without spares.
 func (r *Report) DescribeSpares() string {
 	if len(r.Spares) == 0 {

@@ -20,8 +20,11 @@ import (
 type standby struct {
 	catalog.StandbyStatus
 	receivedAt time.Duration
-	// sequences holds the last index entry of each placement when this primary first found its slot down, or is nil.
-	sequences map[topology.PlacementID]uint64
+	// sequences holds the last index entry of each placement when this primary first found its slot down at mapVersion, or is nil.
+	sequences  map[topology.PlacementID]uint64
+	mapVersion uint64
+	// unreadableSince is the time since which the machine's group has reported an unreadable segment, or nil.
+	unreadableSince *time.Duration
 }
 
 func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, report *catalog.StandbyReport) (*catalog.StandbyUpdate, error) {
@@ -94,7 +97,8 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 }
 
 // planHolderChange returns the change that gives peer its slot, or nil. Any machine gets a slot that is overdue. A primary also gets
-// it once the coordinator has excluded the spare, and no segment needs the spare's share.
+// it once the coordinator has excluded the spare, and no segment needs the spare's share. While a segment is unreadable, the machines
+// of a slot alternate, because repair can read only the holder's shares.
 func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Peer, report *catalog.StandbyReport,
 	update *catalog.GroupUpdate,
 ) *commands.HolderChange {
@@ -104,12 +108,23 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	// The record of a new holder keeps the free spares from its slot until that is up.
 	record := c.recordStandbyLocked(summary, machine)
 	record.Slot, record.Problem = &server.Slot, ""
+	change := &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
+	if holder == machine || !c.hasUnreadableSegmentLocked(server.Group) {
+		record.unreadableSince = nil
+	} else if record.unreadableSince == nil {
+		record.unreadableSince = new(c.now)
+	} else if c.now-*record.unreadableSince >= getAlternationDelay(&summary.Config.Timing, machine) {
+		record.unreadableSince, record.sequences, change.IsForced = nil, nil, true
+		c.recordStandbyLocked(summary, holder).Slot = &server.Slot
+		return change
+	}
 	if holder == machine || summary.Map.GetServer(server).Up {
 		record.sequences = nil
 		return nil
 	}
-	if record.sequences == nil {
-		record.sequences = map[topology.PlacementID]uint64{}
+	// No commit counts a spare that is down. Under another map version it may have been up, so sequences would omit those commits.
+	if record.sequences == nil || record.mapVersion != summary.Map.Version {
+		record.sequences, record.mapVersion = map[topology.PlacementID]uint64{}, summary.Map.Version
 		for id, totals := range update.Placements {
 			record.sequences[id] = totals.LastSequence
 		}
@@ -121,8 +136,23 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	}
 	if !isOverdue {
 		c.recordStandbyLocked(summary, holder).Slot = &server.Slot // The spare reports only once it has the new map.
+		change.MapVersion = record.mapVersion
 	}
-	return &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
+	return change
+}
+
+// getAlternationDelay returns the time for which a segment must be unreadable before machine replaces a running holder.
+func getAlternationDelay(timing *topology.Timing, machine topology.ServerID) time.Duration {
+	if machine.IsSpare() {
+		return timing.GracePeriod
+	}
+	return timing.GracePeriod / 4
+}
+
+// hasUnreadableSegmentLocked reports whether a segment that lacks a share in group has a rank below its dimension.
+func (c *controller) hasUnreadableSegmentLocked(group topology.GroupID) bool {
+	report := c.reports[group]
+	return report != nil && c.now-report.receivedAt <= maxReportAge && report.Repair.DegradedSegmentCount > 0 && report.Repair.MinimumMargin < 0
 }
 
 // isCompleteWithoutLocked reports whether the other servers of server's group are up, and hold all their shares up to sequences.
@@ -156,9 +186,12 @@ func (c *controller) listStandbys(summary *state.Summary) (statuses []catalog.St
 	return statuses
 }
 
-// listReturningSlots returns the GroupUpdate.ReturningSlots of group.
+// listReturningSlots returns the GroupUpdate.ReturningSlots of group. No spare is excluded while a segment is unreadable.
 func (c *controller) listReturningSlots(summary *state.Summary, group topology.GroupID) (slots []uint8) {
-	if len(summary.Map.FindGroup(group).Spares) == 0 {
+	c.mutex.Lock()
+	hasUnreadableSegment := c.hasUnreadableSegmentLocked(group)
+	c.mutex.Unlock()
+	if hasUnreadableSegment || len(summary.Map.FindGroup(group).Spares) == 0 {
 		return nil
 	}
 	for _, status := range c.listStandbys(summary) {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tinmoor/coset/internal/admin/filecheck"
+	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -41,10 +42,11 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 			"Exits with code 4 if there are any.",
 		Args: cobra.NoArgs,
 		RunE: base.RunWithSession(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			keyCount, lostCount, silentServerCount := 0, 0, 0
+			keyCount, lostCount, silentServerCount, standbyCount := 0, 0, 0, 0
 			keys := filecheck.ListUnreadableKeys(command.Context(), cluster, flags.Timeout)
 			err := base.PrintListing(command.OutOrStdout(), isJSON, keys, func(key filecheck.UnreadableKey) unreadableKeyDocument {
 				keyCount, silentServerCount = keyCount+1, max(silentServerCount, key.SilentServerCount)
+				standbyCount = max(standbyCount, key.StandbyCount)
 				if key.IsLost() {
 					lostCount++
 				}
@@ -56,6 +58,8 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 			case silentServerCount > 0:
 				return errcode.New(errcode.Unavailable, "unreadable keys: %d; servers that do not answer and may hold their shares: %d; "+
 					"start those with their disks before you delete a key", keyCount, silentServerCount)
+			case standbyCount > 0:
+				return errcode.New(errcode.Unavailable, "unreadable keys: %d; %s", keyCount, health.StandbyAdvice)
 			case lostCount < keyCount:
 				return errcode.New(errcode.Unavailable, "unreadable keys: %d, of which lost: %d; other groups hold the shares of the rest, "+
 					"so keep those keys and repeat the command later", keyCount, lostCount)

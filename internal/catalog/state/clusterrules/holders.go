@@ -11,7 +11,8 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// ChangeHolder makes another machine serve a slot that is down. The leader has verified that the machine has that share index.
+// ChangeHolder makes another machine serve a slot that is down, unless change.IsForced.
+// The leader has verified that the machine has that share index.
 func (t *Rules) ChangeHolder(change *commands.HolderChange) error {
 	server, machine := change.Server, change.Machine
 	if err := t.Cluster.Map.RequireFormat5("a takeover"); err != nil {
@@ -20,14 +21,23 @@ func (t *Rules) ChangeHolder(change *commands.HolderChange) error {
 	if _, exists := t.Config.GetAddress(server); !exists || machine != server && (machine.Group != server.Group || t.Config.FindSpare(machine) == nil) {
 		return errcode.New(errcode.NotFound, "the configuration has no machine %s for %s", machine, server)
 	}
-	if t.Cluster.Map.GetHolder(server) != change.PreviousMachine || t.Cluster.Map.GetServer(server).Up {
+	if t.Cluster.Map.GetHolder(server) != change.PreviousMachine || t.Cluster.Map.GetServer(server).Up && !change.IsForced {
 		return errcode.New(errcode.Stale, "%s is up, or %s no longer holds it", server, change.PreviousMachine)
+	}
+	if version := t.Cluster.Map.Version; change.MapVersion != 0 && change.MapVersion != version {
+		return errcode.New(errcode.Stale, "the shares of %s were checked at map version %d, and the version is %d", server.Group, change.MapVersion, version)
 	}
 	if status := t.Cluster.Map.FindSpare(machine); status != nil && status.Slot != server.Slot {
 		return errcode.New(errcode.Permission, "spare %s has taken over slot %d, and so cannot serve as %s", machine, status.Slot, server)
 	}
 	t.storeHolder(server, machine, change.Disk)
 	return nil
+}
+
+// isSpareDown reports whether a spare holds server and is down. Its acknowledgements do not count, because the primary may get the
+// slot after a completeness check that covers only earlier commits.
+func (t *Rules) isSpareDown(server topology.ServerID) bool {
+	return !t.Cluster.Map.GetServer(server).Up && t.Cluster.Map.GetHolder(server).IsSpare()
 }
 
 // storeHolder retires the previous disk, so that no later commit counts its acknowledgements. disk is 0 if it is unknown.

@@ -60,7 +60,7 @@ func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength
 func (t *Rules) checkAcknowledgements(placement *topology.Placement, acknowledgements []topology.DiskID) (holders, possibleHolders mrlrc.ShareSet) {
 	for index, disk := range acknowledgements {
 		switch server := placement.GetServer(t.Config, index); {
-		case disk == 0 || t.mayBeRevoked(server):
+		case disk == 0 || t.mayBeRevoked(server) || t.isSpareDown(server):
 		case disk == t.Cluster.Map.GetServer(server).Disk:
 			holders.Add(index)
 			possibleHolders.Add(index)

@@ -99,6 +99,10 @@ type ServerUpdate struct {
 type HolderChange struct {
 	Server, PreviousMachine, Machine topology.ServerID
 	Disk                             topology.DiskID
+	// MapVersion, unless 0, is the version at which the leader found the group complete without Server. Any other refuses the change.
+	MapVersion uint64 `cbor:",omitempty"`
+	// IsForced allows the change although Server is up.
+	IsForced bool `cbor:",omitempty"`
 }
 
 // ArbiterChange replaces the arbiter record, unless its index is no longer PreviousIndex. Next gets the command's log index.
