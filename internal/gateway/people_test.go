@@ -142,6 +142,8 @@ func checkRefusedTokens(f *fixture) {
 		"control character": {s.signToken(tokenClaims{"sub": "alice\n"}), "InvalidIdentityToken"},
 		"long subject":      {s.signToken(tokenClaims{"sub": strings.Repeat("a", coset.MaxPersonLength)}), "InvalidIdentityToken"},
 		"future":            {s.signToken(tokenClaims{"iat": time.Now().Add(time.Hour).Unix()}), "InvalidIdentityToken"},
+		"no issue time":     {s.signToken(tokenClaims{"iat": nil}), "InvalidIdentityToken"},
+		"another client":    {s.signToken(tokenClaims{"aud": []string{"coset", "other"}, "azp": "other"}), "InvalidIdentityToken"},
 		"expired":           {s.signToken(tokenClaims{"exp": time.Now().Unix() - 1}), "ExpiredTokenException"},
 		"no expiry":         {s.signToken(tokenClaims{"exp": 0}), "ExpiredTokenException"},
 		"another group":     {s.signToken(tokenClaims{"groups": "oncology-guests"}), "AccessDenied"},
@@ -222,7 +224,7 @@ func checkEndOfSessions(f *fixture) {
 		require.Equal(f, http.StatusOK, response.StatusCode)
 		return response.Body
 	}
-	revoked, other := s.signIn(tokenClaims{"sub": "bob", "iat": time.Now().Unix() - 10}), s.signIn(tokenClaims{"sub": "carol"})
+	revoked, other := s.signIn(tokenClaims{"sub": "bob", "iat": time.Now().Unix() - 10}), s.signIn(tokenClaims{"sub": "carol", "azp": "coset"})
 	revokedBody, otherBody := startDownload(revoked), startDownload(other)
 	expiry := time.Now().Add(4 * time.Second)
 	expiring := s.signIn(tokenClaims{"exp": expiry.Unix()})

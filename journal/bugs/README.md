@@ -48,6 +48,7 @@
 - [A change of certificate failed a streamed put](certificates/certificate-change-fails-stream.md)
 - [A copy of an outdated CA's issued/ returned a withdrawn grant](certificates/copied-issued-directory-returns-grant.md)
 - [coset-deploy renew installed a certificate for another key](certificates/deploy-renew-wrong-key.md)
+- [A prefix grant came back when its signer regained the admin grant](certificates/ended-grant-returns.md)
 - [An expired administrator's key replaced a running catalog](certificates/expired-administrator-restores.md)
 - [No server could restart after the fourth CA rotation](certificates/fourth-ca-rotation-blocks-restart.md)
 - [An interrupted set-grants never revoked](certificates/interrupted-set-grants.md)

@@ -174,16 +174,29 @@ func TestGrantEndsWithItsSignerRecipientOrBucket(t *testing.T) {
 		f.requireAccessEnds("1h", func(string) { f.applyConfig(f.Identity.RevokePeer(f.owner.session.Credentials.GetSelf())) })
 		require.Contains(f, f.visitor.runCommand(0, "grant list genomes"), " void ")
 
+		serial := uint64(1 << 20)
+		publishRenewal := func(grants identity.Grants) {
+			renewed := identity.NewClientPeer("owner", grants)
+			serial++
+			renewed.Serial, renewed.NotAfter = serial, time.Now().Add(time.Hour)
+			certificatePEM, err := f.Identity.Authority.IssueCertificate(renewed, new(f.owner.session.Credentials.GetPublicKey())[:])
+			require.NoError(f, err)
+			peer, err := f.Session.Credentials.VerifyCertificate(certificatePEM)
+			require.NoError(f, err)
+			require.NoError(f, f.Session.Catalog.PublishCertificates(f.Context(), []catalog.PublishedCertificate{
+				{Subject: peer.GetSubject(), Serial: peer.Serial, NotAfter: catalog.NewTimestamp(peer.NotAfter), PEM: certificatePEM},
+			}))
+			time.Sleep(promisedDelay)
+		}
 		// A published renewal of the signer's key, as after the withdrawal of another grant, brings its grants back.
-		renewed := identity.NewClientPeer("owner", identity.Grants{bucket: identity.Admin})
-		renewed.Serial, renewed.NotAfter = 1<<20, time.Now().Add(time.Hour)
-		certificatePEM, err := f.Identity.Authority.IssueCertificate(renewed, new(f.owner.session.Credentials.GetPublicKey())[:])
-		require.NoError(f, err)
-		peer, err := f.Session.Credentials.VerifyCertificate(certificatePEM)
-		require.NoError(f, err)
-		require.NoError(f, f.Session.Catalog.PublishCertificates(f.Context(), []catalog.PublishedCertificate{
-			{Subject: peer.GetSubject(), Serial: peer.Serial, NotAfter: catalog.NewTimestamp(peer.NotAfter), PEM: certificatePEM},
-		}))
-		f.requireServed(75, f.listSegments("A/large")...)
+		for _, administered := range []string{bucket, identity.AllBuckets, bucket} {
+			publishRenewal(identity.Grants{administered: identity.Admin})
+			f.requireServed(75, f.listSegments("A/large")...)
+		}
+		// One without the bucket's admin grant ends them for good.
+		for _, permission := range []identity.Permission{identity.Read, identity.Admin} {
+			publishRenewal(identity.Grants{bucket: permission})
+			f.requireServed(0, f.listSegments("A/large")...)
+		}
 	})
 }

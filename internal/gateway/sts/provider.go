@@ -131,6 +131,10 @@ func (c *providerCache) verifyToken(ctx context.Context, role *auth.Role, text s
 			role.SubjectClaim, coset.MaxPersonLength)
 	case role.SubjectClaim == "email" && slices.Contains(claims["email_verified"], "false"):
 		return nil, s3error.InvalidIdentityToken.Errorf("The provider has not verified the claim email.")
+	case document["azp"] != nil && document["azp"] != role.Audience:
+		return nil, s3error.InvalidIdentityToken.Errorf("The claim azp names another client than the audience of the role %s.", role.Name)
+	case token.IssuedAt.Unix() <= 0:
+		return nil, s3error.InvalidIdentityToken.Errorf("The token has no claim iat.")
 	case time.Until(token.IssuedAt) > maxClockSkew:
 		return nil, s3error.InvalidIdentityToken.Errorf("The claim iat is more than %v ahead of the gateway's clock.", maxClockSkew)
 	}

@@ -2,10 +2,13 @@ package clusterrules
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -53,10 +56,32 @@ func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 func (t *Rules) storeSigner(certificates [][]byte) identity.PublicKey {
 	signer, key, err := identity.ParseSigner(certificates)
 	if err == nil && signer.Serial > t.GetSigner(key).Serial {
+		t.revokeUnauthorizedGrants(key, signer)
 		t.StoreRecord(schema.MakeSignerKey(key), &schema.SignerRecord{Serial: signer.Serial, Certificates: certificates})
 		t.GrantGeneration++
 	}
 	return key
+}
+
+// revokeUnauthorizedGrants revokes the grants of key in the buckets that its stored certificate may administer and renewed may not.
+// A later certificate with that permission would otherwise bring them back.
+func (t *Rules) revokeUnauthorizedGrants(key identity.PublicKey, renewed *identity.Peer) {
+	previous, _, err := identity.ParseSigner(t.GetSigner(key).Certificates)
+	isWithdrawn := func(bucket string) bool { return previous.CanAdminister(bucket) && !renewed.CanAdminister(bucket) }
+	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(previous.Grants)), isWithdrawn) {
+		return
+	}
+	prefix := schema.MakeKey(schema.TableBucket)
+	for _, bucket := range queries.ScanRecords[schema.BucketRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		if !isWithdrawn(bucket.Name) {
+			continue
+		}
+		for _, record := range t.ScanGrants(bucket.Name, nil) {
+			if record.Signed.Grant.SignerKey == key {
+				t.revokeRecord(record)
+			}
+		}
+	}
 }
 
 // renewSigner lets the grants and names of a key outlast the certificate under which it signed them.
