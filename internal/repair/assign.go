@@ -71,8 +71,12 @@ type roleAssigner struct {
 
 // AssignRoles sets the dealers, processing nodes, collectors and relays of a plan that NewJob has returned.
 func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
-	// A member has answered a probe, which is newer than the map.
 	members := p.ListMembers()
+	// A server of a removed group still compares its moved shares, and a restored map may name such a group.
+	if index := slices.IndexFunc(members, func(member topology.ServerID) bool { return config.FindGroup(member.Group) == nil }); index >= 0 {
+		return errcode.New(errcode.Unavailable, "the configuration has no server %s", members[index])
+	}
+	// A member has answered a probe, which is newer than the map.
 	isUp := func(server topology.ServerID) bool {
 		return options.IsUp == nil || options.IsUp(server) || slices.Contains(members, server)
 	}

@@ -187,3 +187,14 @@ func TestRolesOfSmallJobsRotate(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberOfRemovedGroupGetsNoRoles(t *testing.T) {
+	removed := topology.ServerID{Group: 5}
+	for _, plan := range []repair.Plan{
+		{Helpers: []topology.ServerID{removed}, Witnesses: []topology.ServerID{{}}},
+		{Targets: []topology.ServerID{removed}, Helpers: []topology.ServerID{{Group: 5, Slot: 1}}},
+	} {
+		plan.KeyBytes, plan.DataBytes = segment.KeyBlockSize, fullJobBytes
+		require.ErrorIs(t, plan.AssignRoles(identitytest.NewConfig(5), repair.RoleOptions{}), errcode.ErrUnavailable)
+	}
+}

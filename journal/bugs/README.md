@@ -241,6 +241,7 @@
 - [The planner chose a wiped source, or a group with one full disk](repair/planner-misjudges-room.md)
 - [Rebalancing took a share from healthy files](repair/rebalance-onto-one-small-disk.md)
 - [A rebuild stalled although its zone had room in total](repair/rebuild-does-not-split-placement.md)
+- [A server of a removed group crashed while it compared moved shares](repair/removed-group-crashes-its-server.md)
 - [An administrator's `repair limit` removed the end of an operator's pause](repair/repair-limit-extends-pause.md)
 - [Repair onto full disks sent without end](repair/repair-onto-full-disks.md)
 - [A healthy coordinator left its role after a callback](repair/reporting-coordinator-leaves-role.md)

@@ -92,7 +92,9 @@ func (r *checkRun) findHoldings(ctx context.Context, entries []*catalog.IndexEnt
 		if held.lacksVerifiedHolders(r.config) {
 			unverifiable = append(unverifiable, held)
 			for _, server := range held.unverified {
-				isZoneUnverified[r.config.FindGroup(server.Group).Zone] = true
+				if group := r.config.FindGroup(server.Group); group != nil {
+					isZoneUnverified[group.Zone] = true
+				}
 			}
 		}
 	}
