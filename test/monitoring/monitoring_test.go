@@ -57,7 +57,8 @@ func TestMonitoring(t *testing.T) {
 	t.Run("StatusShowsTheLossAtOnce", func(t *testing.T) {
 		report := fetchStatus(t, cluster)
 		require.False(t, report.Healthy)
-		require.Equal(t, []int{59, 2, 1}, []int{report.ServersUp, report.FileSurvivableLosses, int(report.DegradedSegmentCount)})
+		// The file has two segments: an extent and a head.
+		require.Equal(t, []int{59, 2, 2}, []int{report.ServersUp, report.FileSurvivableLosses, int(report.DegradedSegmentCount)})
 		require.Equal(t, 4, devclustertest.RunCommand(t, cluster, "status", "--check").ExitCode)
 		require.Equal(t, 4, devclustertest.RunCommand(t, cluster, "admin", "wait-healthy", "--timeout", "1s").ExitCode)
 	})
@@ -79,15 +80,18 @@ func fetchStatus(t *testing.T, cluster *devcluster.Cluster) (report health.Repor
 }
 
 func checkBitRot(t *testing.T, cluster *devcluster.Cluster) {
-	paths, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(topology.ServerID{Group: 4, Slot: 14}), "shares", "log-*"))
+	paths, err := filepath.Glob(filepath.Join(cluster.GetDataDirectory(topology.ServerID{Group: 4, Slot: 14}), "shares", "share-*"))
 	require.NoError(t, err)
 	require.Len(t, paths, 1)
+	info, err := os.Stat(paths[0])
+	require.NoError(t, err)
+	require.Greater(t, info.Size(), int64(200_000), "the file must hold the share of the extent")
 	require.NoError(t, os.Truncate(paths[0], 200_000))
 	result := devclustertest.RunCommand(t, cluster, "admin", "check", patientKey)
 	require.Equal(t, 4, result.ExitCode, result.Stderr)
 	require.Contains(t, result.Stdout, "74 right shares, lacking [g04s14]")
 	devclustertest.RequireSuccess(t, cluster, "admin", "wait-healthy", "--timeout", "2m")
-	require.Contains(t, devclustertest.RequireSuccess(t, cluster, "admin", "check", patientKey), "75 right shares")
+	require.Equal(t, 2, strings.Count(devclustertest.RequireSuccess(t, cluster, "admin", "check", patientKey), "75 right shares"))
 }
 
 func checkDoctor(t *testing.T, cluster *devcluster.Cluster) {
@@ -141,7 +145,7 @@ func checkMetrics(t *testing.T, baseURL string) {
 		_, metrics = fetchURL(t, baseURL+"/metrics", "")
 		return strings.Contains(metrics, "coset_group_minimum_margin{")
 	}, time.Minute, 200*time.Millisecond)
-	require.Contains(t, metrics, `coset_shares{group="g00",server="g00s00",zone="0"} 1`)
+	require.Contains(t, metrics, `coset_shares{group="g00",server="g00s00",zone="0"} 2`)
 	require.NotRegexp(t, "patient|genomes", metrics)
 	for _, path := range []string{alertsPath, "../../deploy/monitoring/grafana.json"} {
 		text, err := os.ReadFile(path)
