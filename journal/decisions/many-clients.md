@@ -59,3 +59,9 @@ That run preceded the brief status and the later fallback. 20 million entries we
 - A voter refuses by the wait for its queues, which see a slow disk or a long query, but not a lack of cores. A refusal costs about as much as a lookup.
 - A client with a nearby voter could fetch from that voter's answer before the quorum's, which would save a first read one round trip.
 - The map is fetched whole from two voters after each change: 17 KB at 990 servers.
+
+## A new client falls back early
+
+At first a new client, too, waited for two replies before it fell back to ReadIndex. With four groups drained and a round trip of 400 ms, 23 to 58 of 100 lookups then exceeded a
+timeout of 2 s, against none before. Asking more voters for the version did not help, nor did waiting for the hedged ones. A client without connections to a quorum therefore falls back after 500 ms
+again, and none of 300 lookups failed. What that adds to a burst of new clients is not measured.

@@ -20,7 +20,7 @@ const (
 	// spareVoterCount is the number of slow or lying voters that delay no lookup.
 	spareVoterCount = 2
 	// A lookup falls back to ReadIndex leaderlessTimeout after its second answer, or twice the time of that answer. The fallback needs
-	// two voters too, and would add to their overload, so with fewer replies the lookup waits for up to maxReplyWait.
+	// two voters too, and would add to their overload, so with fewer replies a connected client waits for up to maxReplyWait.
 	leaderlessTimeout = 500 * time.Millisecond
 	maxReplyWait      = 4 * time.Second
 	// refusalLifetime is how long a versionRefusal makes its voter a suspect.
@@ -117,7 +117,8 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 				timeout.Reset(max(leaderlessTimeout, 2*time.Since(startTime)))
 			}
 		case <-timeout.C:
-			if l.replyCount >= agreeingVoterCount || time.Since(startTime) >= maxReplyWait || !slices.Equal(voters, l.client.getVoters()) {
+			// A new client's voters may have been replaced, and it needs the time of its dials to find the current ones.
+			if connectedCount < quorumSize || l.replyCount >= agreeingVoterCount || time.Since(startTime) >= maxReplyWait || !slices.Equal(voters, l.client.getVoters()) {
 				return nil, errcode.Unavailable, false
 			}
 			l.client.startRefresh(0) // The voters may have been replaced.
