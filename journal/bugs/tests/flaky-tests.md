@@ -32,3 +32,8 @@ One pass of the new tests costs about 1,550 CPU seconds. These counts do not exc
 | `TestDeploymentRehearsal` | [`admin check` gave up after one probe](../catalog/check-reports-share-after-one-failed-probe.md) |
 | `TestSilentServersDoNotRaiseReadP99` | It allows 9 slow reads. Of 30 runs, 26 had none, 2 had one and 2 had seven: the first six after the partition, and one 2.1 s after it. By reading, the six precede the suspicion of a preferred voter, and the other meets its replacement. Both follow from virtual timers, and not from load |
 | `TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies`, `TestOneLyingFollowerCannotDecideALookup` | Under the race detector, with under 2 cores, they took 50 s and 20 s of their 60 s. They [still fail with one core](../catalog/overload-costs-quorum.md). `make race` leaves a quarter of the cores to such tests. They were not changed |
+
+## A descriptor that the garbage collector closed
+
+`TestModelSeesEveryFileOperation` failed one CI run with `mmap panics: false`. Its program kept only the number of a file's descriptor, so a collection after the file's last use closed it, and `mmap` failed before the
+model saw it. A forced collection at that point reproduced the failure. The program now closes the file itself, and keeps the forced collection.

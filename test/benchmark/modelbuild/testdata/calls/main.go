@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -35,6 +36,7 @@ func main() {
 	directory := filepath.Join(filepath.Dir(os.Args[2]), "data")
 	getValue(0, os.Mkdir(directory, 0o700))
 	file, page := getValue(vfs.Default.Create(filepath.Join(directory, "file"), "")), make([]byte, pageSize)
+	defer func() { getValue(0, file.Close()) }() // Otherwise the garbage collector may close descriptor.
 	descriptor, syncDirectory := int(file.Fd()), getValue(vfs.Default.OpenDir(directory)).Sync
 	printCost("write, fdatasync", func() error { getValue(file.Write(make([]byte, 100*pageSize))); return file.SyncData() })
 	printCost("pwrite, sync_file_range", func() error {
@@ -67,6 +69,8 @@ func main() {
 	})
 	printCost("unlink", func() error { getValue(0, os.Remove(filepath.Join(directory, "b"))); return syncDirectory() })
 	printCost("other directory", func() error { getValue(0, os.WriteFile(directory+"2", page, 0o600)); return syncDirectory() })
+	runtime.GC()
 	defer func() { fmt.Println("mmap panics:", recover() != nil) }()
-	_, _ = unix.Mmap(descriptor, 0, pageSize, unix.PROT_READ, unix.MAP_SHARED)
+	_, err := unix.Mmap(descriptor, 0, pageSize, unix.PROT_READ, unix.MAP_SHARED)
+	fmt.Println("mmap returned error", err)
 }
