@@ -139,3 +139,150 @@ Suite `degraded-tmpfs`, with the library.
 |---|---|---|---|
 | 50 MB, 8 clients, MB/s | 4,530 (4,087 to 4,803) | 5,331 (4,897 to 5,457) | 0.85 |
 | 4 KB, 256 concurrent, reads/s | 13,909 (13,742 to 14,188) | 15,358 (15,121 to 15,365) | 0.91 |
+
+## Reads during a rebuild, at 0.3.0 and 0.4.0
+
+### On separate machines
+
+| Layout | Healthy p99 | During the rebuild | Ratio | Rebuild | Runs |
+|---|---|---|---|---|---|
+| 150 servers, each on its own machine with 2 cores | 72 ms | 66 ms | 0.91 | 4.7 GB in 45 s | 1 |
+| 600 servers on 40 machines with 4 cores; 300 Mbit/s between each pair of sites; ranges only | 60 ms | 71 ms | 1.19 | 75 s | 1, with a prototype of this throttle |
+
+No read was refused or wrong. The times include about 10 s for detection and the grace period. In the first layout, the slowest range took 313 ms. In the second,
+the [throttle's](../../docs/repair.md#throttle) limit on a shared host's CPU time sets the pace, and the links are mostly idle.
+
+- **Load.** There are 5 sites with round trips of 20 ms, each with a client machine and an S3 gateway. Together they read 300 ranges of 4 KB to 1 MiB per
+  second, a fifth of them open-ended, from files of 50 to 500 MB. They also transfer one whole file of 50 MB per second, 13% of them writes.
+- **Noise.** The machines' speeds vary by a factor of 2 or more, and ratios that differ by less than 0.2 are within the noise. Their network is a user-space tunnel,
+  whose CPU time limits these rebuilds.
+
+## A lab's link, at 0.4.0
+
+`make bench-lab` starts 75 server processes, and puts each case in a network namespace behind `tc tbf`, with an MTU of 1,500, a queue of 50 ms, CUBIC and no added delay.
+Each figure is one run, on 32 vCPUs that other work kept saturated. A cell is the write, then the read: the file bytes times 1.8 or 1.3, in percent of the link's
+rate, from the start of the processes to their exit. Packet headers alone leave 95.6%.
+
+| Case | 10 Mbit/s, 69 MB | 100 Mbit/s, 104 MB |
+|---|---|---|
+| 1 process | 91; 93 | 88; 90 |
+| 32 transfers of one process | 90; 93 | 89; 92 |
+| 4 processes | 92; 93 | 90; 92 |
+
+- The transfers of a case divide its bytes. None failed, every byte was compared, and no segment had a lower dimension.
+- Each process makes 75 TLS handshakes, so 32 processes that move 0.9 MB each at 10 Mbit/s reach only 55; 67.
+- At 200 Mbit/s with a queue of 100 ms, another process's ranges of up to 256 KiB have a p99 of 26 ms alone, 54 ms beside an upload and 69 ms beside a download.
+
+## Round trips of a read, with a segment per part
+
+Counted in virtual time, above TCP, by `go test ./test/reads -v -parts 10000`:
+
+| Read | Round trips | Bytes on the lab's link |
+|---|---|---|
+| 4 KB of a file of 10 parts of 5 KB: first; later | 2; 1 | 27,035; 18,628 |
+| The same with 10,000 parts | 2; 1 | 29,509; 18,653 |
+| Open-ended ranges of one client, dropped in turn after 100 bytes; 400 KB; 1 MiB; 4 MiB | 1; 2; 2; 3 | 0.42; 1.0; 1.9; 8.9 MB |
+
+## The gateway beside MinIO, at 0.4.0
+
+Suites `gateway-parts-disk` and `gateway-stream-tmpfs`, with `--md5-size-limit 16MiB`. The parts are those of the AWS CLI (8 MiB) and of rclone (5 MiB).
+
+| Work, MB/s | Coset | MinIO | Ratio | CPU-seconds per GB: Coset; MinIO |
+|---|---|---|---|---|
+| 1 GB in parts of 8 MiB, 10 at a time, disk, write | 707 (681 to 746) | 546 (524 to 710) | 1.3 | 19.7; 28.1 |
+| The same, read | 2,131 (2,081 to 2,162) | 1,876 (1,843 to 1,940) | 1.1 | 11.3; 10.7 |
+| 1 GB in parts of 5 MiB, 4 at a time, disk, write | 451 (449 to 476) | 328 (310 to 365) | 1.4 | 27.5; 36.5 |
+| The same, read | 1,224 (1,195 to 1,277) | 686 (651 to 752) | 1.8 | 12.9; 15.3 |
+| 1 GB in one stream, tmpfs, write | 758 (715 to 767) | 353 (344 to 355) | 2.1 | 13.2; 11.5 |
+| The same, read | 812 (774 to 814) | 385 (383 to 416) | 2.1 | 10.4; 5.9 |
+
+One stream is limited by its TLS connection, whose ends each run on one core.
+
+Suite `gateway-ranges-tmpfs` reads 64 KB at random offsets of a 2 GB file.
+
+| Work | Coset | MinIO | Ratio |
+|---|---|---|---|
+| Median time to the first byte, ms | 2.3 (2.3 to 2.5) | 6.5 (6.5 to 6.6) | 2.8 |
+| Its p99, ms | 3.5 (3.1 to 3.8) | 8.3 (8.2 to 9.1) | 2.4 |
+| Fetched from the servers, KB, 15 requests | 175 (117 to 175) | | |
+| The same for an open-ended range that is dropped after 64 KB | 467; its transfers end in 2.5 ms (1.6 to 4.3) | | |
+
+## Scale, at 0.1.0 and 0.2.0
+
+### Many files and connections
+
+Suites `tree-disk`, `connections` and `gateway-memory-tmpfs` on the same machine, one run each.
+
+| Work | Measured |
+|---|---|
+| 100,000 files of 1 to 8 KB: `put -r`, `get -r` | 22.1 s, 11.7 s |
+| The same: `ls`, `rm -r`, `admin wait-healthy`, the restart of a server | 0.69 s, 1.9 s, 1.1 s, 0.32 s |
+| One server with 9,000 connections | 312 MB resident; 475 MB after each has carried 256 KB; 0.7 ms of CPU time per handshake |
+| The gateway with 100 parallel transfers of 20 MB | Writes 1,182 MB/s, reads 2,350 MB/s; at most 420 MB resident |
+| The same reads beside 9,000 open connections | 723 MB/s; at most 496 MB resident |
+
+### A server with 31 million shares
+
+Shares of 152 bytes on ext4, on a machine under other load, one run each. The index has 2.6 GB and was in the page cache, except for the start. On a hard disk,
+leave that much memory to the page cache, because a survey reads the index at random.
+
+    CGO_ENABLED=0 go test ./internal/share/store -run NONE -bench Population -timeout 0 -population 31000000 -population-directory DIR
+
+| Work | Measured |
+|---|---|
+| `coset dev start` of the server, with none of its files cached | 0.4 s |
+| Opening the store, with a full newest log | 0.9 s |
+| Peak resident memory of the server, under 200 operations per second, a sweep and deletions | 464 MB |
+| Peak resident memory of the store while it takes 43,000 shares per second | 661 MB |
+| Probe of a stored share; of an absent one | 27 us; 6 us |
+| A sweep's pass over the index | 44 s |
+| Scrub, per share | 35 us |
+
+### The catalog
+
+A voter's database takes 237 MB per million files, audit log included (one run with 1 million entries). If it does not fit in the page cache, lookups read the disk.
+
+`make bench-catalog` alternates between fully compacted catalogs of 1 million and 50 million entries, each with 10 voters among 75 processes, and then replaces a voter of the large
+one. Its open loop sends 1,000 operations per second on uniformly random 55-byte keys, 87% lookups and 13% overwrites. `go run ./test/benchmark/catalog -parts 64` gives each entry 64 parts.
+
+## Components, at 0.1.0 and 0.2.0
+
+### Consensus
+
+All voters run in one process and share one ext4 disk, so a commit pays for 10 concurrent fsyncs. The machine has 32 vCPUs and a load average near 20.
+
+    GOMAXPROCS=8 go test ./internal/consensus -run - -bench Operations
+    go test ./internal/consensus -run - -bench Election -benchtime 20x
+    GOMAXPROCS=8 go test ./internal/consensus -run - -bench ReplaceMember -benchtime 1x -entry-count 50000000
+
+| Operation, 10 voters | p50 | p99 | Per second |
+|---|---|---|---|
+| One synced local write, for comparison | 0.43 ms | 1.8 ms | 2,000 |
+| Commit of 300 bytes, 1 caller | 1.7 ms | 4.2 ms | 540 |
+| Commit of 300 bytes, 256 callers | 7.6 ms | 33 ms | 30,000 |
+| ReadIndex, 1 caller | 0.36 ms | 1.0 ms | 2,500 |
+| ReadIndex, 256 callers | 2.6 ms | 8.6 ms | 89,000 |
+| From the leader's crash to the next commit, 20 crashes | 534 ms | 647 ms (maximum) | |
+
+With 3 voters, a new one caught up on 50 million keys of 132 bytes in 64 s. Meanwhile one client's commits had a p99 of 2.8 ms, and its reads 1.6 ms.
+
+### Integrity and entropy
+
+One core (Zen 5).
+
+| Other work | Speed |
+|---|---|
+| Signed rows | BLAKE3 at 4.7 GB/s; per 16 rows, a signature of 20 us or a verification of 50 us |
+| Verifying fingerprints | 27 GB/s of share bytes |
+| Entropy, in draws of 16 KiB | 1.5 GB/s, against 0.32 GB/s from `crypto/rand` |
+
+Decoding past [wrong shares](../../docs/code.md#wrong-shares), from all 75 at k = 54:
+
+| Wrong shares with valid fingerprints | Recovered | Time per row |
+|---|---|---|
+| Up to 8, anywhere | always | 0.7 ms |
+| A whole zone and one more | always | a few attempts of the Welch-Berlekamp decoder |
+| A whole zone and any 3 more | always | 0.14 s after a wrong rebuild |
+| 10 at random | 20 of 20 trials | 17 ms |
+| 12 at random | 18 of 20 | 0.4 s |
+| 14 at random | 0 of 20; the read is refused | 1.2 s |
