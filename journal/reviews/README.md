@@ -6,6 +6,7 @@
 - [Check of the catalog's lineage](catalog-lineage-check.md)
 - [A second check of the takeover by a spare](dead-servers-proof.md)
 - [Figures that left the manual](earlier-figures.md)
+- [What earlier releases added and fixed](earlier-releases.md)
 - [The outcome of each documented exception and contradiction](exceptions-and-contradictions.md)
 - [Review of the code and the changed tests for extents and lanes](extents-and-lanes-code.md)
 - [The fault campaign](fault-campaign.md)
