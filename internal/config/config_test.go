@@ -29,6 +29,15 @@ func TestLoadServerAcceptsWindowsText(t *testing.T) {
 	require.Equal(t, filepath.Join(filepath.Dir(path), "data"), server.DataDirectory)
 }
 
+func TestRemovedSettingStopsNoServer(t *testing.T) {
+	path := writeFile(t, "listen_address = \":7000\"\ndirect_aggregation = true\n")
+	server, err := config.LoadServer(path)
+	require.NoError(t, err)
+	require.Equal(t, ":7000", server.ListenAddress)
+	_, err = config.ReadServerSettings(path)
+	require.ErrorContains(t, err, `unknown setting "direct_aggregation"`, "in the settings of a new cluster")
+}
+
 func TestLoadClientParsesSizes(t *testing.T) {
 	for text, expected := range map[string]config.ByteSize{`4096`: 4096, `"10GB"`: 10e9, `"10 GiB"`: 10 << 30, `"1.5 mib"`: 3 << 19} {
 		client, err := config.LoadClient(writeFile(t, "memory_limit = "+text))

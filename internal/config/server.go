@@ -34,7 +34,7 @@ type Server struct {
 	ReservedSpace ByteSize `toml:"reserved_space"`
 	// RepairDeadline is the time in which the rebuilds that this server coordinates should end. Zero selects the default.
 	RepairDeadline time.Duration `toml:"repair_deadline"`
-	// RepairCPUShare is the number of cores that repair gets for this server on a host with several, while clients are active. Zero selects the default.
+	// RepairCPUShare is the number of cores that repair gets for this server on a host with several, while clients are active. Zero selects the idle cores.
 	RepairCPUShare float64 `toml:"repair_cpu_share"`
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
@@ -42,8 +42,6 @@ type Server struct {
 	// RepairDSCP marks the packets of connections that carry only repair, so that routers can serve clients first. It is off
 	// by default because a network may drop or starve a class that it does not expect; see journal/decisions/repair-throttle.md.
 	RepairDSCP int `toml:"repair_dscp"`
-	// DirectAggregation has no effect. It is accepted so that the files of release 0.4.0 stay valid.
-	DirectAggregation bool `toml:"direct_aggregation"`
 
 	// Credentials, if not nil, replaces the credential files. In-process clusters set it.
 	Credentials *identity.Credentials `toml:"-"`
@@ -54,11 +52,20 @@ const minServerMemoryLimit = 128_000_000
 
 // LoadServer reads and validates a server's configuration file. Errors match errcode.ErrConfig.
 func LoadServer(path string) (Server, error) {
-	server := Server{DataDirectory: "data"}
-	directory, err := decodeFile(path, &server)
+	var file struct {
+		Server
+		// RemovedSetting is in files of release 0.4.0. A refusal would stop a rolling upgrade.
+		RemovedSetting *bool `toml:"direct_aggregation"`
+	}
+	file.DataDirectory = "data"
+	directory, err := decodeFile(path, &file)
 	if err != nil {
 		return Server{}, err
 	}
+	if file.RemovedSetting != nil {
+		slog.Warn("the setting direct_aggregation has been removed and is ignored; delete it", "path", path)
+	}
+	server := file.Server
 	server.resolvePaths(directory)
 	resolvePaths(directory, &server.DataDirectory, &server.PIDFile)
 	if _, _, err := net.SplitHostPort(server.ListenAddress); err != nil {

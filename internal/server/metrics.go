@@ -69,6 +69,10 @@ func (m metricSink) addCounter(name, help string, value int64, labels prometheus
 	m <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.CounterValue, float64(value))
 }
 
+func (m metricSink) addSeconds(name, help string, total time.Duration, labels prometheus.Labels) {
+	m <- prometheus.MustNewConstMetric(prometheus.NewDesc(name, help, nil, labels), prometheus.CounterValue, total.Seconds())
+}
+
 func (m metricSink) addFlag(name, help string, isSet bool) {
 	value := 0.0
 	if isSet {
@@ -144,6 +148,13 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	jobs := c.Participant.GetStatistics()
 	sink.addGauge("repair_jobs", "Repair jobs in which the server takes part.", float64(jobs.JobCount), nil)
 	sink.addGauge("repair_memory_bytes", "Memory reserved for repair jobs.", float64(jobs.ReservedBytes), nil)
+	waiting, running := c.throttle.GetStepTimes()
+	for limit, duration := range waiting {
+		sink.addSeconds("repair_wait_seconds_total", "Time that steps of repair have waited for each limit of the throttle.", duration, prometheus.Labels{"limit": limit})
+	}
+	for kind, duration := range running {
+		sink.addSeconds("repair_step_seconds_total", "Time that steps of repair have taken after that wait.", duration, prometheus.Labels{"kind": kind})
+	}
 	consensus := c.CatalogService.GetConsensusStatus()
 	sink.addFlag("catalog_voter", "1 on a catalog member that has passed the restart gate.", consensus.IsGateOpen)
 	sink.addFlag("catalog_leader", "1 on the catalog leader.", consensus.IsLeader)

@@ -9,12 +9,15 @@ import (
 )
 
 // A host with several servers, as in a test cluster, limits the CPU time of repair instead of its bytes in flight. A window's grants
-// and probes would there cost more CPU time than the steps. The limit is fixed, because one that follows the idle cores lets the host's
-// bursts delay its own replies to clients; see journal/decisions/fair-links.md.
+// and probes would there cost more CPU time than the steps.
 
 const (
-	// Repair gets defaultCoreFraction of a shared host's cores, and urgentCoreFactor times as much while an urgent job waits.
-	defaultCoreFraction, urgentCoreFactor = 0.125, 4
+	// Repair gets the cores of a shared host that are idle beyond idleCoreFraction. Above that utilization, the wait for a core rises steeply.
+	idleCoreFraction = 0.25
+	// idleSampleInterval is 10 ticks of the kernel's counters. The limit follows the samples with the time constant idleTimeConstant.
+	idleSampleInterval, idleTimeConstant = 100 * time.Millisecond, 300 * time.Millisecond
+	// On a saturated host it gets minCoreFraction of the cores, and urgentCoreFactor times as much while an urgent job waits.
+	minCoreFraction, urgentCoreFactor = 0.125, 4
 	// minClusterCoreCount is the lowest sum over all hosts, because the handshakes of one placement cost 10 CPU-seconds
 	// however small the hosts are.
 	minClusterCoreCount = 2.0
@@ -29,15 +32,25 @@ const (
 
 // corePolicy grants CPU time to all servers of one host, evenly spaced.
 type corePolicy struct {
-	coreCount                 float64
-	nextGrantAt, lastUrgentAt time.Time
+	minCoreCount, hostCoreCount float64
+	// readIdleTime is nil if the limit is fixed at minCoreCount.
+	readIdleTime func() time.Duration
+	// spareCoreCount is the number of cores that the other work leaves to repair.
+	spareCoreCount float64
+	// idleTime was read at sampledAt, and grantedTime is the sum of the grants since then.
+	idleTime, grantedTime                time.Duration
+	sampledAt, nextGrantAt, lastUrgentAt time.Time
 }
 
-func getCoreCount(config *topology.Config, hostServerCount int, cpuShare float64) float64 {
+func newCorePolicy(config *topology.Config, hostServerCount int, cpuShare float64) *corePolicy {
 	if cpuShare > 0 {
-		return cpuShare * float64(hostServerCount)
+		return &corePolicy{minCoreCount: cpuShare * float64(hostServerCount)}
 	}
-	return max(defaultCoreFraction*float64(runtime.NumCPU()), minClusterCoreCount*float64(hostServerCount)/float64(config.CountServers()))
+	hostCoreCount := float64(runtime.NumCPU())
+	return &corePolicy{
+		minCoreCount:  max(minCoreFraction*hostCoreCount, minClusterCoreCount*float64(hostServerCount)/float64(config.CountServers())),
+		hostCoreCount: hostCoreCount, readIdleTime: readIdleTime, idleTime: readIdleTime(), sampledAt: time.Now(),
+	}
 }
 
 func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
@@ -48,15 +61,29 @@ func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
 
 func (*corePolicy) releaseLease(time.Time, *releaseRequest) {}
 
+// sampleIdleTime updates spareCoreCount. The first grant of a rebuild takes it from the whole period since the previous one.
+func (p *corePolicy) sampleIdleTime(now time.Time) {
+	elapsed := now.Sub(p.sampledAt)
+	if p.readIdleTime == nil || elapsed < idleSampleInterval {
+		return
+	}
+	idleTime := p.readIdleTime()
+	availableCoreCount := min(p.hostCoreCount, max(0, idleTime-p.idleTime).Seconds()/elapsed.Seconds()) + p.grantedTime.Seconds()/elapsed.Seconds()
+	p.spareCoreCount += (availableCoreCount - idleCoreFraction*p.hostCoreCount - p.spareCoreCount) * min(1, elapsed.Seconds()/idleTimeConstant.Seconds())
+	p.idleTime, p.grantedTime, p.sampledAt = idleTime, 0, now
+}
+
 func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time) {
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); now.Before(retryAt) {
 		return grant{}, retryAt
 	}
-	coreCount := p.coreCount
+	p.sampleIdleTime(now)
+	minCoreCount := p.minCoreCount
 	if now.Sub(p.lastUrgentAt) < maxAcquireWait {
-		coreCount *= urgentCoreFactor
+		minCoreCount *= urgentCoreFactor
 	}
-	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuQuantum.Seconds() / coreCount))
+	p.grantedTime += cpuQuantum
+	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuQuantum.Seconds() / max(minCoreCount, p.spareCoreCount)))
 	return grant{ByteCount: 1}, time.Time{}
 }
 

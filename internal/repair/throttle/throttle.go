@@ -41,7 +41,7 @@ type Options struct {
 	GetMap func() *topology.Map
 	// ReadProcessTime is the function of that name. If it is nil, the cores of a host with several servers have no limit.
 	ReadProcessTime func() time.Duration
-	// CPUShare is the number of cores per server that repair gets on such a host while clients are active. Zero selects the default.
+	// CPUShare is the number of cores per server that repair gets on such a host while clients are active. Zero selects the idle cores.
 	CPUShare float64
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
@@ -61,6 +61,7 @@ type Throttle struct {
 	isHostShared                bool
 	// cores is nil unless the host is shared.
 	cores *coreAccount
+	times stepTimes
 
 	// unusedTokenBytes have passed the operator's limit and the machine's window, but not yet a link's.
 	unusedTokenBytes      atomic.Int64
@@ -78,7 +79,7 @@ func New(ctx context.Context, options Options) *Throttle {
 	t.requesters[machineResource] = t.newRequester(machineResource, &arbiterSelector{options: &t.options, isSharing: t.isOnSameHost})
 	hostServerCount := config.CountHostServers(t.self.Server)
 	if t.isHostShared = hostServerCount > 1; t.isHostShared && options.ReadProcessTime != nil {
-		t.queues[machineResource].policy = &corePolicy{coreCount: getCoreCount(config, hostServerCount, options.CPUShare)}
+		t.queues[machineResource].policy = newCorePolicy(config, hostServerCount, options.CPUShare)
 		t.cores = newCoreAccount(t.requesters[machineResource])
 	}
 	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
@@ -123,6 +124,7 @@ func (t *Throttle) AdmitWork(ctx context.Context, work Work) (Permit, error) {
 	} else {
 		err = t.admitKind(ctx, work, &permit)
 	}
+	t.times.recordPermit(work.Kind, &permit)
 	return permit, err
 }
 

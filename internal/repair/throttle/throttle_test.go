@@ -35,6 +35,9 @@ func TestOperatorLimitsApplyWithoutClients(t *testing.T) {
 			}
 			require.InEpsilon(t, expectedRate, float64(byteCount)/time.Since(start).Seconds(), 0.02)
 		}
+		waiting, _ := throttle.GetStepTimes()
+		require.InEpsilon(t, 125*time.Second, waiting["setting"], 0.02)
+		require.Zero(t, waiting["link"])
 	})
 }
 
@@ -68,7 +71,7 @@ func TestSharedHostLimitsTheCPUTime(t *testing.T) {
 				var processTime time.Duration
 				throttle := newLoneThrottle(t, Options{ReadProcessTime: func() time.Duration { return processTime }})
 				throttle.isHostShared, throttle.cores = true, newCoreAccount(throttle.requesters[machineResource])
-				throttle.queues[machineResource].policy = &corePolicy{coreCount: coreCount}
+				throttle.queues[machineResource].policy = &corePolicy{minCoreCount: coreCount}
 				start := time.Now()
 				for range 30_000 {
 					if !test.isWithoutClients {
@@ -86,11 +89,36 @@ func TestSharedHostLimitsTheCPUTime(t *testing.T) {
 	}
 }
 
+func TestRepairTakesTheIdleCoresOfASharedHost(t *testing.T) {
+	// A costFactor above 1 stands for work that no step pays for, such as that of the kernel's network stack.
+	for _, costFactor := range []float64{0.5, 1, 3} {
+		now, idleTime := modelStart, 8*time.Minute
+		cores := &corePolicy{minCoreCount: 0.25, hostCoreCount: 8, readIdleTime: func() time.Duration { return idleTime }, sampledAt: now.Add(-time.Minute)}
+		measureRepairCores := func(clientCoreCount float64, duration time.Duration) float64 {
+			var repairTime, backlog time.Duration
+			for end := now.Add(duration); now.Before(end); now = now.Add(time.Millisecond) {
+				for granted, _ := cores.tryGrant(now, "", 1); granted.ByteCount > 0; granted, _ = cores.tryGrant(now, "", 1) {
+					cost := convertSeconds(costFactor * cpuQuantum.Seconds())
+					repairTime, backlog = repairTime+cost, backlog+cost
+				}
+				freeTime := convertSeconds((8 - clientCoreCount) / 1000)
+				idleTime, backlog = idleTime+max(0, freeTime-backlog), max(0, backlog-freeTime)
+			}
+			return repairTime.Seconds() / duration.Seconds()
+		}
+		require.Greater(t, measureRepairCores(0, 100*time.Millisecond), 5.5*costFactor, "at the start")
+		for clientCoreCount, expected := range map[float64]float64{0: 6, 4: 2, 8: 0.25 * costFactor} {
+			measureRepairCores(clientCoreCount, 5*time.Second)
+			require.InEpsilon(t, expected, measureRepairCores(clientCoreCount, time.Second), 0.1, "cost factor %v, clients on %v cores", costFactor, clientCoreCount)
+		}
+	}
+}
+
 func TestCoreCounts(t *testing.T) {
 	config, hostCoreCount := identitytest.NewConfig(5), float64(runtime.NumCPU())/8
-	require.Equal(t, max(2, hostCoreCount), getCoreCount(config, 75, 0), "one host has the cluster's 2 cores")
-	require.Equal(t, max(0.4, hostCoreCount), getCoreCount(config, 15, 0))
-	require.Equal(t, 37.5, getCoreCount(config, 75, 0.5))
+	require.Equal(t, max(2, hostCoreCount), newCorePolicy(config, 75, 0).minCoreCount, "one host has the cluster's 2 cores")
+	require.Equal(t, max(0.4, hostCoreCount), newCorePolicy(config, 15, 0).minCoreCount)
+	require.Equal(t, 37.5, newCorePolicy(config, 75, 0.5).minCoreCount)
 }
 
 // The group can be removed while the step waits for the machine's window.

@@ -19,6 +19,7 @@ const (
 	Dial
 	// Send sends up to Work.ByteCount bytes to Work.Peer on an open connection, and waits for the acknowledgement.
 	Send
+	kindCount
 )
 
 // Priority describes a job to the throttle. It affects only the job's speed, so it is not part of the hashed plan.
