@@ -169,7 +169,7 @@ func (s *Server) startServices() (err error) {
 	s.Catalog = catalogclient.NewClient(s.TransportClient, s.Credentials)
 	s.binding = newCatalogBinding(s.Store, s.Catalog)
 	s.TransportServer = transport.NewServer(transport.ServerOptions{
-		Credentials: s.Credentials, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
+		Credentials: s.Credentials, Client: s.TransportClient, Tap: s.options.Tap, Logger: logger, MaxRequestMemory: int64(s.config.MemoryLimit),
 		FindCertificate: catalogclient.NewCertificateFinder(s.Catalog).FindCertificate,
 	})
 	if err := s.renewOutdatedCertificate(); err != nil {

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"time"
 
@@ -30,8 +31,9 @@ type clientConnection struct {
 	// urgent is closed when a message other than a Background one waits for the dial.
 	urgent chan struct{}
 
-	// remote.mutex guards the fields below. socket, peer and connectTime are set once, when the dial succeeds.
+	// remote.mutex guards the fields below. socket, session, peer and connectTime are set once, when the dial succeeds.
 	socket       *socket
+	session      *tls.Conn
 	peer         *identity.Peer
 	connectTime  time.Duration
 	isUrgent     bool

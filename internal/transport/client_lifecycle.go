@@ -49,7 +49,7 @@ func (c *clientConnection) connect() {
 // attachLocked sends the queued messages over conn, and starts the read loop.
 func (c *clientConnection) attachLocked(conn *tls.Conn, peer *identity.Peer) {
 	socket := conn.NetConn().(*socket)
-	c.socket, c.peer, c.connectTime, c.remote.failure = socket, peer, wait.GetMonotonicTime(), nil
+	c.socket, c.session, c.peer, c.connectTime, c.remote.failure = socket, conn, peer, wait.GetMonotonicTime(), nil
 	for _, message := range slices.Concat(c.sender.queues[:]...) {
 		c.recordRequest(message)
 	}

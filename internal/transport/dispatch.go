@@ -98,6 +98,9 @@ func (c *serverConnection) dispatchRequest(request *Request) {
 	}
 	result := Result{Err: c.checkPeer()}
 	if result.Err == nil {
+		if c.holdForOriginCheck(route, request) {
+			return
+		}
 		result.Err = ErrWouldBlock
 		if route.Inline != nil && (route.Blocking == nil || request.Priority == Interactive || c.inlineSize < maxInlineSize) {
 			result.Response, result.Err = route.Inline(c.ctx, request)

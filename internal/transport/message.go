@@ -21,7 +21,8 @@ const (
 // Method identifies a handler. Its high byte is the method range, which names the protocol.
 type Method uint16
 
-// The first method of each method range.
+// The first method of each method range. Whatever carries or influences shares between servers belongs to RepairMethods, whose
+// requests need an origin check.
 const (
 	ShareMethods      Method = 0x100
 	CatalogMethods    Method = 0x200

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
@@ -31,6 +32,9 @@ type ServerOptions struct {
 	Credentials *identity.Credentials
 	Tap         Tap
 	Logger      *slog.Logger
+	// Client is that of the same process. With it, the Server makes and answers origin checks; see origin.go.
+	// Only tests omit it, and a server's key then suffices for RepairMethods.
+	Client *Client
 	// FindCertificate answers the peers that ask for a renewed certificate. Without it, they get none.
 	// They are unauthenticated, so it must limit the load that they cause.
 	FindCertificate FindCertificateFunc
@@ -69,6 +73,8 @@ type Server struct {
 	routes    atomic.Pointer[map[Method]*route] // replaced, never modified
 	// handshakeSlots has countHandshakeSlots units.
 	handshakeSlots *semaphore.Weighted
+	// foreignSessionLog limits the warnings about failed origin checks.
+	foreignSessionLog *rate.Limiter
 
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
 
@@ -93,6 +99,7 @@ func NewServer(options ServerOptions) *Server {
 		handshakeSlots: semaphore.NewWeighted(int64(countHandshakeSlots())),
 		connections:    make(map[*serverConnection]struct{}),
 	}
+	server.foreignSessionLog = rate.NewLimiter(rate.Every(time.Second), 1)
 	server.routes.Store(&map[Method]*route{})
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	go runHealthChecks(server.ctx, options.StallTimeout, func() {

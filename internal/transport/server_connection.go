@@ -47,6 +47,7 @@ type serverConnection struct {
 
 	// isPreviousServer is set by the handshake. Every request of such a peer is refused once the upgrade has ended.
 	isPreviousServer bool
+	origin           originState
 
 	// The read loop owns these fields; see finishDispatch.
 	hasInlineReplies bool
@@ -94,6 +95,11 @@ func (c *serverConnection) serve() {
 		c.close()
 		return
 	}
+	if query, isQuery := errors.AsType[originQuery](err); isQuery {
+		c.answerOriginQuery(ctx, query)
+		c.close()
+		return
+	}
 	peer, err := authenticatePeer(ctx, conn, c.server.options.Credentials)
 	if err != nil {
 		c.server.options.Logger.Debug("handshake failed", "address", c.socket.RemoteAddr(), "error", err)
@@ -107,6 +113,7 @@ func (c *serverConnection) serve() {
 	if conn.ConnectionState().DidResume {
 		c.server.resumptionCount.Add(1)
 	}
+	c.origin.conn = conn
 	c.isPreviousServer = isPreviousServer(conn, c.server.options.Credentials, peer)
 	c.receiver.plaintext, c.receiver.handler, c.receiver.expectedSize = conn, c, &c.socket.expectedSize
 	c.socket.beforeRead = c.finishDispatch

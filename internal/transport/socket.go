@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,6 +131,9 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 	}
 	s.handshake.release()
 	size, err := s.Conn.Read(destination)
+	if s.handshake != nil && size > 0 && destination[0] == originQueryMarker && s.readCount.Load() == 0 {
+		return 0, originQuery(slices.Clone(destination[:size]))
+	}
 	if err == nil {
 		if err = s.handshake.acquire(); err != nil {
 			size = 0

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -65,6 +66,9 @@ func TestAccessControl(t *testing.T) {
 		require.ErrorIs(t, readShare(neighbor), errcode.ErrPermission)
 		_, err = catalogclient.NewClient(neighbor, credentials).Lookup(t.Context(), "private", "sample.vcf")
 		require.ErrorIs(t, err, errcode.ErrPermission)
+		// This process has a server's key, but not its address.
+		_, err = repair.PrepareEndpoint.Call(t.Context(), neighbor, topology.ServerID{Group: 1, Slot: 1}, new(repair.Job))
+		require.ErrorContains(t, err, "the configured address of server g01s02 has not confirmed its connection")
 
 		// The revoked lab has an open connection, and a configuration that lacks the revocation.
 		o.requireSuccess("cluster revoke --dir DIR reader")

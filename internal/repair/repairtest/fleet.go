@@ -102,8 +102,8 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 			return segment.VerifyBlocks(code, id, shareIndex, offset, data)
 		}})
 	require.NoError(f.test, err)
-	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
 	node.Client = f.Network.NewClient(transport.ClientOptions{Credentials: node.Credentials, Tap: options.Tap, StallTimeout: stallTimeout})
+	node.Server = f.Network.StartServer(transport.ServerOptions{Credentials: node.Credentials, Client: node.Client, Tap: options.Tap, StallTimeout: stallTimeout})
 	participantOptions := repair.Options{Credentials: node.Credentials, Server: node.Server, Client: node.Client, Store: node.Store, Entropy: entropy.New(nil)}
 	participantOptions.Catalog = fixedCatalog{f.Config}
 	if options.AdjustParticipant != nil {
