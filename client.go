@@ -59,6 +59,7 @@ type Client struct {
 	createdUploads *lru.Cache[Upload, Metadata]
 	// sentCompletions maps Completion.PartsHash to PartIDsHash for the completions that this client has sent.
 	sentCompletions *lru.Cache[partListHash, partListHash]
+	cachedTags      *lru.Cache[tagsReference, Tags]
 }
 
 // Open reads the client configuration file at configPath. It contacts no server, so it succeeds while
@@ -91,6 +92,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	}
 	createdUploads, _ := lru.New[Upload, Metadata](maxCreatedUploadCount) // Fails only for a size below 1.
 	sentCompletions, _ := lru.New[partListHash, partListHash](maxSentCompletionCount)
+	cachedTags, _ := lru.New[tagsReference, Tags](maxCachedTagsCount)
 	engine := transfer.NewEngine(transfer.Options{
 		Transport: connections.Transport, Timeout: timeout,
 		MemoryLimit: cmp.Or(options.MemoryLimit, int64(settings.MemoryLimit), DefaultMemoryLimit),
@@ -100,7 +102,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(engine, connections, source),
 		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
 		dialer:         download.NewEarlyDialer(connections, settings.Zone),
-		createdUploads: createdUploads, sentCompletions: sentCompletions,
+		createdUploads: createdUploads, sentCompletions: sentCompletions, cachedTags: cachedTags,
 	}, nil
 }
 

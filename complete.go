@@ -54,6 +54,7 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 	if !isKept {
 		metadata, err = c.ReadUploadMetadata(ctx, upload)
 	}
+	metadata, tags := splitUploadTags(metadata)
 	if err == nil {
 		metadata, err = mergeMetadata(metadata, options.Metadata)
 	}
@@ -89,10 +90,13 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 	var summary *catalog.VersionSummary
 	err = c.writeSegment(ctx, writeRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RoleObject, 0), Input: bytes.NewReader(payload), MinDimension: options.rewriteDimension,
-		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			request.Head = written
-			summary, err = c.cluster.Catalog.CompleteUpload(ctx, request)
-			return err
+		HasNestedWrite: len(tags) > 0,
+		Commit: func(ctx context.Context, head catalog.WrittenSegment) error {
+			return c.commitWithTags(ctx, upload.Key, &head, tags, options.Conditions, func(ctx context.Context, written *catalog.WrittenSegment) (err error) {
+				request.Head, request.Tags = head, written
+				summary, err = c.cluster.Catalog.CompleteUpload(ctx, request)
+				return err
+			})
 		},
 	}, trailer)
 	return summary, err

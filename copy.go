@@ -23,6 +23,8 @@ type CopyOptions struct {
 	Conditions
 	// Metadata, unless nil, replaces that of the source.
 	Metadata Metadata
+	// Tags, unless nil, replace those of the source.
+	Tags Tags
 	// Move also deletes the source, which must be the current version of its key.
 	Move bool
 	// ShareOnly returns ErrNotShareable instead of encoding the bytes again.
@@ -31,7 +33,7 @@ type CopyOptions struct {
 	StartedAt time.Time
 }
 
-// Copy makes the contents and parts of source the current version of key.
+// Copy makes the contents, parts and tags of source the current version of key.
 //
 // Within a bucket, a client with its read and write grants sends only a new head, which shares the segments of source, and a move is
 // atomic. The segments are erased after their last user, and each user counts for a quota. Any other copy is read and encoded again, and
@@ -40,6 +42,13 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 	from := source.info
 	if source.isMetadataOnly || options.Move && from.Bucket == bucket && from.Key == key {
 		return ObjectInfo{}, errcode.New(errcode.Invalid, "the source of a copy must not be opened with MetadataOnly, and that of a move must have another name")
+	}
+	err := c.checkTags(ctx, options.Tags)
+	if options.Tags == nil {
+		options.Tags, err = source.ReadTags(ctx)
+	}
+	if err != nil {
+		return ObjectInfo{}, err
 	}
 	info, err := c.shareSegments(ctx, source, bucket, key, options)
 	if !errors.Is(err, ErrNotShareable) || options.ShareOnly {
@@ -50,10 +59,10 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 			return ObjectInfo{}, err
 		}
 	}
-	if info, err = c.encodeAgain(ctx, source, bucket, key, options.Metadata, options.Conditions); err != nil || !options.Move {
+	if info, err = c.encodeAgain(ctx, source, bucket, key, options.Metadata, options.Tags, options.Conditions); err != nil || !options.Move {
 		return info, err
 	}
-	results, err := c.DeleteObjects(ctx, from.Bucket, []Deletion{{Key: from.Key, IfMatch: source.record.ID}})
+	results, err := c.DeleteObjects(ctx, from.Bucket, []Deletion{{Key: from.Key, IfMatch: source.record.ID, IfTags: &from.TagsID}})
 	if err == nil && !errors.Is(results[0], ErrNotFound) {
 		err = results[0]
 	}
@@ -126,17 +135,19 @@ func containsMetadata(metadata, entries Metadata) bool {
 func (c *Client) commitCopy(ctx context.Context, source *Object, key string, encoded *manifest.Encoded, metadata Metadata, options CopyOptions) (ObjectInfo, error) {
 	bucket := source.info.Bucket
 	request := catalog.CommitRequest{
-		Key: key, Condition: options.toCatalog(), Manifest: encoded.Summary,
+		Key: key, Manifest: encoded.Summary,
 		Original: &catalog.Original{Key: source.info.Key, Version: source.record.ID, IsMoved: options.Move},
+	}
+	if options.Move {
+		options.sourceTags = source.info.TagsID
 	}
 	var summary *catalog.VersionSummary
 	err := c.writeSegment(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: bytes.NewReader(encoded.Payload), IsCopy: true,
+		HasNestedWrite: len(options.Tags) > 0,
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			if request.Head = written; !options.StartedAt.IsZero() {
-				request.WriteDuration = time.Since(options.StartedAt)
-			}
-			summary, err = c.cluster.Catalog.Commit(ctx, request)
+			request.Head = written
+			summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
 			return err
 		},
 	}, transfer.Trailer{Metadata: metadata, Manifest: encoded.Root})

@@ -47,6 +47,7 @@ func (c *Client) DeleteVersions(ctx context.Context, bucket string, deletions []
 			request.Targets = append(request.Targets, catalog.DeleteTarget{
 				Key: deletion.Key, IfMatch: toOptionalTag(deletion.IfMatch),
 				Version: toVersionSelector(deletion.Version), MarksAbsentKey: deletion.MarkAbsentKey, MayEndMove: deletion.MayEndMove,
+				IfTags: (*catalog.Tag)(deletion.IfTags),
 			})
 		}
 		return DeleteResult{Err: err}
@@ -72,6 +73,9 @@ func newDeleteResult(bucket string, deletion Deletion, outcome catalog.DeleteRes
 		result.Err = catalog.NewVersionLookupError(errcode.NotFound, bucket, deletion.Key, toVersionSelector(deletion.Version))
 	case catalog.DeletePreconditionFailed:
 		result.Err = errcode.New(errcode.Precondition, "the current version of key %q is not %s", deletion.Key, deletion.IfMatch)
+		if deletion.IfTags != nil {
+			result.Err = errcode.New(errcode.Precondition, "the current version of key %q or its tags have changed", deletion.Key)
+		}
 	case catalog.DeleteWouldEndMove:
 		result.Err = errcode.New(errcode.Invalid,
 			"key %q was just copied onto itself, so this delete may end a move and remove the only copy; to delete the key, repeat the command", deletion.Key)

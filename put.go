@@ -20,17 +20,17 @@ import (
 // The length need not be known, and memory does not grow with it. Data is kept in memory until the cluster has it, so a
 // stream survives what a file does.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
+	if err := c.checkTags(ctx, options.Tags); err != nil {
+		return ObjectInfo{}, err
+	}
 	var summary *catalog.VersionSummary
 	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {
-		if request.Condition = options.toCatalog(); !options.StartedAt.IsZero() {
-			request.WriteDuration = time.Since(options.StartedAt)
-		}
-		summary, err = c.cluster.Catalog.Commit(ctx, request)
+		summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
 		return err
 	}}
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
-		MinDimension: options.rewriteDimension,
+		MinDimension: options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0,
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, head writeRequest) error {
 		request.WriteRequest = head
 		return c.uploader.WriteObject(ctx, request)
@@ -41,11 +41,23 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 	return newObjectInfo(bucket, key, *summary), nil
 }
 
+// commitVersion completes and sends request, which has the key and the segments. startedAt is that of PutOptions.
+func (c *Client) commitVersion(ctx context.Context, request catalog.CommitRequest, conditions Conditions, tags Tags, startedAt time.Time) (summary *catalog.VersionSummary, err error) {
+	err = c.commitWithTags(ctx, request.Key, &request.Head, tags, conditions, func(ctx context.Context, written *catalog.WrittenSegment) (err error) {
+		if request.Condition, request.Tags = conditions.toCatalog(), written; !startedAt.IsZero() {
+			request.WriteDuration = time.Since(startedAt)
+		}
+		summary, err = c.cluster.Catalog.Commit(ctx, request)
+		return err
+	})
+	return summary, err
+}
+
 func (c Conditions) toCatalog() catalog.Condition {
 	return catalog.Condition{
 		IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0,
 		IgnoresPurgesUntil: max(0, clampTimestamp(c.IgnoresPurgesUntil)),
-		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession,
+		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession, SourceTags: c.sourceTags,
 	}
 }
 

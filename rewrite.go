@@ -26,7 +26,7 @@ type RewriteOptions struct {
 }
 
 // Rewrite encodes a version of key again, with new keys and randomness, and reports whether it did. The new version keeps
-// the contents, parts, metadata, modification time and position in the history, and counts for the same lab's quota. Its ID is new.
+// the contents, parts, metadata, tags, modification time and position in the history, and counts for the same lab's quota. Its ID is new.
 // The old shares are erased after the cluster's retention, unless a copy uses them, so an earlier backup of the catalog no longer covers the file.
 //
 // It needs the read and write grants, and in a write-once or versioned bucket the admin grant, because the old version
@@ -45,7 +45,7 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 	conditions := Conditions{IfMatch: object.record.ID, rewriteDimension: slices.Max(dimensions)}
 	if options.ReducedOnly {
 		if conditions.rewriteDimension = c.cluster.Credentials.GetConfig().Dimension; slices.Min(dimensions) == conditions.rewriteDimension {
-			return object.info, false, nil
+			return c.rewriteReducedTags(ctx, object, conditions.rewriteDimension)
 		}
 		// The audit log records a read only for the versions that are read.
 		if object, err = c.OpenVersion(ctx, bucket, key, LookupOptions{Version: conditions.IfMatch}); err != nil {
@@ -53,15 +53,34 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 		}
 		defer object.Close()
 	}
-	if err = c.checkRewritable(ctx, bucket, key); err == nil {
-		info, err = c.encodeAgain(ctx, object, bucket, key, nil, conditions)
+	if err := c.checkRewritable(ctx, bucket, key); err != nil {
+		return ObjectInfo{}, false, err
+	}
+	tags, err := object.ReadTags(ctx)
+	if conditions.sourceTags = object.info.TagsID; err == nil {
+		info, err = c.encodeAgain(ctx, object, bucket, key, nil, tags, conditions)
+	}
+	return info, err == nil, err
+}
+
+// rewriteReducedTags is Rewrite for a version whose other segments have the full dimension. It keeps the version's ID.
+func (c *Client) rewriteReducedTags(ctx context.Context, object *Object, dimension int) (info ObjectInfo, isRewritten bool, err error) {
+	info, record := object.info, object.record
+	if record.Tags == nil || record.Tags.Descriptor.Dimension == dimension {
+		return info, false, nil
+	}
+	tags, err := object.ReadTags(ctx)
+	if err == nil {
+		request := catalog.SetTagsRequest{Bucket: info.Bucket, Key: info.Key, Version: record.ID, IfTags: &record.TagsID}
+		request.MayBeKept = c.cluster.Credentials.GetSelf().CanWrite(info.Bucket)
+		info.TagsID, err = c.storeTags(ctx, request, tags, dimension)
 	}
 	return info, err == nil, err
 }
 
 // encodeAgain stores the contents of source under key, with its own metadata if that is nil. It signs what it reads, so it uses nothing
 // that an unverified read has left in the cache.
-func (c *Client) encodeAgain(ctx context.Context, source *Object, bucket, key string, metadata Metadata, conditions Conditions) (info ObjectInfo, err error) {
+func (c *Client) encodeAgain(ctx context.Context, source *Object, bucket, key string, metadata Metadata, tags Tags, conditions Conditions) (info ObjectInfo, err error) {
 	// source keeps the version pinned.
 	object := &Object{PinnedVersion: &PinnedVersion{client: c, ctx: ctx, info: source.info, record: source.record}}
 	if object.version, err = source.version.Reopen(); err != nil {
@@ -74,10 +93,10 @@ func (c *Client) encodeAgain(ctx context.Context, source *Object, bucket, key st
 		return ObjectInfo{}, err
 	}
 	if len(object.parts) > 0 {
-		return c.rewriteParts(ctx, object, bucket, key, metadata, conditions)
+		return c.rewriteParts(ctx, object, bucket, key, metadata, tags, conditions)
 	}
 	err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
-		info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, SizeHint: object.info.Size})
+		info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, Tags: tags, SizeHint: object.info.Size})
 		return err
 	})
 	return info, err
@@ -115,8 +134,8 @@ func (o *Object) useRange(ctx context.Context, offset, length int64, use func(io
 }
 
 // rewriteParts keeps the parts as they are, because S3 checksums and requests by part number depend on them.
-func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key string, metadata Metadata, conditions Conditions) (ObjectInfo, error) {
-	upload, err := c.CreateUpload(ctx, bucket, key, metadata)
+func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key string, metadata Metadata, tags Tags, conditions Conditions) (ObjectInfo, error) {
+	upload, err := c.CreateTaggedUpload(ctx, bucket, key, metadata, tags)
 	if err != nil {
 		return ObjectInfo{}, err
 	}

@@ -58,6 +58,8 @@ type ObjectInfo struct {
 	WriteDuration time.Duration
 	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
 	HasAmbiguousDate bool
+	// TagsID changes with the version's tags.
+	TagsID TagsID
 
 	// The fields below date from when the version last became current. They are zero for a version that release 0.4.0 or earlier stored.
 
@@ -118,12 +120,16 @@ type Conditions struct {
 
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
+	// sourceTags is that of the version that a rewrite or a move replaces.
+	sourceTags TagsID
 }
 
 // PutOptions configures Put.
 type PutOptions struct {
 	Conditions
 	Metadata Metadata
+	// Tags are committed together with the version. They cost another round trip.
+	Tags Tags
 	// GetTrailingMetadata, if set, is called after the reader has returned
 	// io.EOF. Its entries, such as checksums, are added to Metadata.
 	GetTrailingMetadata func() Metadata
@@ -196,6 +202,8 @@ type Deletion struct {
 	MarkAbsentKey bool
 	// MayEndMove gives ErrInvalid once for each write of the key with Conditions.MayStartMove, until an hour after the last.
 	MayEndMove bool
+	// IfTags, unless nil, requires that it is the TagsID of the current version. It has no effect with Version.
+	IfTags *TagsID
 }
 
 // Upload identifies a multipart upload. Any client with the read and write grants can continue it; see CreateUpload.

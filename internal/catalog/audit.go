@@ -51,6 +51,8 @@ const (
 	AuditChangeHolder        AuditAction = "change-holder"
 	AuditCreateGrant         AuditAction = "create-grant"
 	AuditRevokeGrant         AuditAction = "revoke-grant"
+	AuditSetTags             AuditAction = "set-tags"
+	AuditExpire              AuditAction = "expire"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -61,7 +63,7 @@ var AuditActions = []AuditAction{
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
-	AuditChangeHolder,
+	AuditChangeHolder, AuditSetTags, AuditExpire,
 	AuditCreateGrant, AuditRevokeGrant,
 }
 
@@ -131,6 +133,8 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditDelete, m.Delete.Bucket, m.Delete.Targets[0].Key}
 	case m.Delete != nil:
 		return Access{Action: AuditDelete, Bucket: m.Delete.Bucket}
+	case m.SetTags != nil:
+		return Access{AuditSetTags, m.SetTags.Bucket, m.SetTags.Key}
 	case m.Undelete != nil:
 		return Access{AuditUndelete, m.Undelete.Bucket, m.Undelete.Key}
 	case m.Purge != nil:

@@ -42,7 +42,7 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return requireWriter(peer, m.Delete.Bucket)
 	case m.Purge != nil:
 		return m.Purge.Authorize(peer)
-	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil:
+	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil, m.SetTags != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
 	case m.AddNames != nil:
 		return RequireCopier(peer, m.AddNames.Bucket)

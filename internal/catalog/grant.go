@@ -141,6 +141,9 @@ func (m *Mutation) ListWrittenSegments() (segments []*WrittenSegment) {
 	if m.ExtendUpload != nil {
 		segments = append(segments, &m.ExtendUpload.Extent)
 	}
+	if tags := m.GetAttachedTags(); tags != nil {
+		segments = append(segments, tags)
+	}
 	return segments
 }
 
@@ -155,13 +158,16 @@ func (m *Mutation) ListGrantableKeys() (keys []string) {
 		}
 		return keys
 	}
+	if m.SetTags != nil && m.SetTags.MayBeKept {
+		return nil
+	}
 	segments := m.ListWrittenSegments()
 	for _, written := range segments {
 		if !written.Record.Descriptor.HasScope() || written.Record.Descriptor.IsCopy {
 			return nil
 		}
 	}
-	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil {
+	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil || m.SetTags != nil {
 		return []string{m.DescribeAccess().Key}
 	}
 	return nil

@@ -81,6 +81,9 @@ type Mutation struct {
 	RevokeGrant *grant.Revocation   `cbor:"91,keyasint,omitempty"`
 	AddNames    *AddNamesRequest    `cbor:"92,keyasint,omitempty"`
 
+	// SetTags needs format 5.
+	SetTags *SetTagsRequest `cbor:"120,keyasint,omitempty"`
+
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`
 	// Ticket belongs to one attempt, and does not enter the log.
@@ -98,6 +101,8 @@ func (m *Mutation) GetWrittenSegment() *WrittenSegment {
 		return &m.RegisterPart.Part
 	case m.CompleteUpload != nil:
 		return &m.CompleteUpload.Head
+	case m.SetTags != nil:
+		return m.SetTags.Tags
 	default:
 		return nil
 	}

@@ -68,6 +68,8 @@ type VersionSummary struct {
 	WriteDuration time.Duration `cbor:"20,keyasint,omitempty"`
 	// HasAmbiguousDate is set if another version of the key may have been written in the same second.
 	HasAmbiguousDate bool `cbor:"21,keyasint,omitempty"`
+	// TagsID is zero for a version without tags, and for an alias. A lookup has it only with WithSources.
+	TagsID Tag `cbor:"121,keyasint,omitzero"`
 	KeyHistory
 }
 
@@ -82,6 +84,8 @@ type Version struct {
 	Alias *VersionSummary `cbor:"30,keyasint,omitempty"`
 	// Sources takes the place of Parts and Pages if Head seals a manifest.
 	Sources *VersionSources `cbor:"40,keyasint,omitempty"`
+	// Tags is the segment with TagsID.
+	Tags *SegmentRecord `cbor:"120,keyasint,omitempty"`
 }
 
 // GetSelectedSummary describes the entry that the lookup has selected, as a listing does.
@@ -91,6 +95,7 @@ func (v *Version) GetSelectedSummary() VersionSummary {
 	}
 	summary := *v.Alias
 	summary.Size, summary.PartCount = v.Size, v.PartCount // A reader authenticates these.
+	summary.TagsID = v.TagsID
 	return summary
 }
 
@@ -112,6 +117,8 @@ type Condition struct {
 	KeepsContents bool `cbor:",omitempty"`
 	// WriterSession is stored in the KeyHistory. It needs format 5.
 	WriterSession uint64 `cbor:",omitempty"`
+	// SourceTags must be the tags ID of the version that a rewrite or a move replaces, so that neither loses a change of the tags.
+	SourceTags Tag `cbor:",omitzero"`
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.
@@ -126,6 +133,8 @@ type CommitRequest struct {
 	Manifest *ManifestSummary `cbor:",omitempty"`
 	// Original is set if Head is a copy. Manifest then has the sources of that version, and the commit has no stream.
 	Original *Original `cbor:",omitempty"`
+	// Tags, if set, seals the version's tags.
+	Tags *WrittenSegment `cbor:",omitempty"`
 }
 
 // DeleteTarget is one key of a DeleteRequest.
@@ -138,6 +147,8 @@ type DeleteTarget struct {
 	MarksAbsentKey bool `cbor:",omitempty"`
 	// MayEndMove gives DeleteWouldEndMove once for each recent write of the key with Condition.MayStartMove.
 	MayEndMove bool `cbor:",omitempty"`
+	// IfTags, if set, must be the tags ID of the current version. It has no effect with Version, or before format 5.
+	IfTags *Tag `cbor:",omitempty"`
 }
 
 // DeleteRequest deletes up to MaxDeleteCount keys of one bucket.

@@ -145,13 +145,25 @@ type ReferencesRequest struct {
 
 // SegmentReference lists the segments of a version of a key, or of one of its unfinished uploads.
 type SegmentReference struct {
-	_   struct{} `cbor:",toarray"`
 	Key string
 	// Upload is nil for a version.
 	Upload *UploadID
 	// KeptVersion is nil for the current version and for an upload.
 	KeptVersion *Tag
 	Segments    []segment.ID
+	// Tags is the segment with the version's tags, or nil.
+	Tags *segment.ID
+}
+
+// MarshalCBOR implements cbor.Marshaler. The array has a fifth element only for Tags, so release 0.4.0 decodes all others.
+func (r SegmentReference) MarshalCBOR() ([]byte, error) {
+	return codec.MarshalArray(4, r.Key, r.Upload, r.KeptVersion, r.Segments, r.Tags), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *SegmentReference) UnmarshalCBOR(encoded []byte) error {
+	*r = SegmentReference{}
+	return codec.UnmarshalArray(encoded, 4, &r.Key, &r.Upload, &r.KeptVersion, &r.Segments, &r.Tags)
 }
 
 // ReferencesPage is the last page if NextCursor is nil.

@@ -170,3 +170,13 @@ type Usage struct {
 	UploadCount int64  `cbor:"5,keyasint"`
 	UploadBytes int64  `cbor:"6,keyasint"`
 }
+
+// ListCounts returns the fields that change with every write.
+func (b *Bucket) ListCounts() []*int64 {
+	return []*int64{&b.ObjectCount, &b.LogicalBytes, &b.KeptCount, &b.KeptBytes, &b.PurgedKeyCount}
+}
+
+// ListCounts returns the fields that change with every write.
+func (u *Usage) ListCounts() []*int64 {
+	return []*int64{&u.ObjectCount, &u.ObjectBytes, &u.UploadCount, &u.UploadBytes}
+}

@@ -17,7 +17,7 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	if count := m.CountOperations(); count != 1 {
 		return newInvalidError("a mutation has %d operations that this release knows; expected 1", count)
 	}
-	if err := m.checkScopes(); err != nil {
+	if err := cmp.Or(m.checkScopes(), m.validateTags(config)); err != nil {
 		return err
 	}
 	if written := m.GetWrittenSegment(); written != nil && written.Record.Descriptor.IsCopy != (m.Commit != nil && m.Commit.Original != nil) {
@@ -40,6 +40,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return m.CompleteUpload.validate(config)
 	case m.AbortUpload != nil:
 		return m.AbortUpload.Validate()
+	case m.SetTags != nil:
+		return m.SetTags.validate()
 	case m.Delete != nil:
 		return m.Delete.validate()
 	case m.CreateBucket != nil:

@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/cli/ca"
 	"github.com/tinmoor/coset/internal/cli/object"
 	"github.com/tinmoor/coset/internal/cli/sharing"
+	"github.com/tinmoor/coset/internal/cli/tagging"
 	"github.com/tinmoor/coset/internal/fdlimit"
 )
 
@@ -40,6 +41,7 @@ func newRootCommand() *cobra.Command {
 		object.NewRewriteCommand(flags),
 		object.NewUndeleteCommand(flags),
 		object.NewBucketCommand(flags),
+		tagging.NewTagCommand(flags),
 		sharing.NewGrantCommand(flags),
 		admin.NewCommand(flags),
 		newGatewayCommand(flags),

@@ -28,8 +28,6 @@ type owner struct {
 
 var gatewayOwner = &owner{ID: s3id.OwnerID, DisplayName: "coset"}
 
-type emptyTagging struct{ TagSet struct{} }
-
 type grantee struct {
 	Namespace string `xml:"xmlns:xsi,attr"`
 	Type      string `xml:"xsi:type,attr"`

@@ -122,6 +122,10 @@ func (g *Gateway) copyObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	tags, err := r.getCopyTags(source)
+	if err != nil {
+		return err
+	}
 	algorithm := s3metadata.FindChecksum(sourceMetadata).Algorithm
 	if name := r.Header.Get("X-Amz-Checksum-Algorithm"); name != "" {
 		if algorithm, err = checksum.ParseAlgorithm(name); err != nil {
@@ -137,7 +141,7 @@ func (g *Gateway) copyObject(r *request) error {
 	err = r.runWithKeepAlive(func() (err error) {
 		// A new checksum needs the bytes, and so does the recognition of a repeated write to a write-once bucket.
 		if algorithm == value.Algorithm && (findMD5(metadata) != nil || source.GetInfo().Size > g.options.MD5SizeLimit) {
-			info, err = g.shareSource(r, source, metadata, sourceMetadata, replacedVersion)
+			info, err = g.shareSource(r, source, metadata, sourceMetadata, tags, replacedVersion)
 			if !errors.Is(err, coset.ErrNotShareable) && !errors.Is(err, coset.ErrWriteOnce) {
 				return err
 			}
@@ -148,7 +152,7 @@ func (g *Gateway) copyObject(r *request) error {
 		}
 		defer reader.Close()
 		data := checksum.NewReader(reader, source.GetInfo().Size)
-		if info, err = g.storeObject(r, data, metadata, algorithm, replacedVersion); err == nil {
+		if info, err = g.storeObject(r, data, metadata, tags, algorithm, replacedVersion); err == nil {
 			value = data.GetValue(algorithm)
 		}
 		return err
@@ -161,12 +165,12 @@ func (g *Gateway) copyObject(r *request) error {
 }
 
 // shareSource stores a copy that has the parts and the checksum of its source, or returns coset.ErrNotShareable.
-func (g *Gateway) shareSource(r *request, source *copySource, metadata, sourceMetadata coset.Metadata, replacedVersion coset.VersionID) (coset.ObjectInfo, error) {
+func (g *Gateway) shareSource(r *request, source *copySource, metadata, sourceMetadata coset.Metadata, tags coset.Tags, replacedVersion coset.VersionID) (coset.ObjectInfo, error) {
 	conditions, err := g.resolveObjectConditions(r, replacedVersion)
 	if err != nil {
 		return coset.ObjectInfo{}, err
 	}
-	options := coset.CopyOptions{Conditions: conditions.Conditions, Metadata: coset.Metadata{}, ShareOnly: true, StartedAt: r.startedAt}
+	options := coset.CopyOptions{Conditions: conditions.Conditions, Metadata: coset.Metadata{}, Tags: tags, ShareOnly: true, StartedAt: r.startedAt}
 	maps.Copy(options.Metadata, metadata)
 	for name, value := range sourceMetadata {
 		if s3metadata.IsChecksumName(name) {

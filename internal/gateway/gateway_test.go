@@ -69,6 +69,7 @@ func TestGateway(t *testing.T) {
 		"key-pairs":           checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"people": func(f *fixture) { checkPeople(f, cluster) }, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
+		"tagging": checkTagging, "write-once-tagging": checkTaggingInWriteOnceBucket,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,
 		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster) },
 	} {

@@ -96,6 +96,7 @@ func (g *Gateway) getObject(r *request) error {
 		return err
 	}
 	r.setMetadataHeaders(metadata)
+	r.setTagCount(object)
 	r.writeObjectStatus(info, selected)
 	// If the process ends during the body, the kernel must not end it cleanly.
 	httpserver.SetResetOnClose(r.getConnection(), true)

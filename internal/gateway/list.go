@@ -41,6 +41,7 @@ type objectEntry struct {
 	Owner        *owner
 	StorageClass string `xml:",omitempty"`
 	UserMetadata *listedMetadata
+	UserTags     string `xml:",omitempty"`
 	key          string
 	version      coset.VersionID // zero for the key's current version
 }

@@ -34,7 +34,7 @@ type listedMetadata struct {
 
 func (r *request) listsMetadata() bool { return r.query.Get("metadata") == "true" }
 
-// addListedMetadata sets UserMetadata in entries, if r asks for it. Each entry is described again by the version whose metadata it gets.
+// addListedMetadata sets UserMetadata and UserTags in entries, if r asks for it. Each entry is described again by the version whose metadata it gets.
 // A listed object that has been deleted meanwhile gets none.
 func (g *Gateway) addListedMetadata(r *request, page *listing, entries []*objectEntry) error {
 	if !r.listsMetadata() {
@@ -59,7 +59,12 @@ func (g *Gateway) addListedMetadata(r *request, page *listing, entries []*object
 			if err != nil {
 				return err
 			}
+			tags, err := object.ReadTags(ctx)
+			if err != nil {
+				return err
+			}
 			*entry = page.newObjectEntry(object.GetInfo(), entry.Owner)
+			entry.UserTags = s3metadata.FormatTags(tags)
 			entry.UserMetadata, err = formatListedMetadata(entry.key, metadata)
 			return err
 		})

@@ -32,17 +32,17 @@ func checkRefusedWrites(f *fixture) {
 			{"XAmzContentSHA256Mismatch", "X-Amz-Content-Sha256", strings.Repeat("0", 64)},
 			{"InvalidArgument", "X-Amz-Content-Sha256", "STREAMING-UNKNOWN"},
 			{"NotImplemented", "X-Amz-Acl", "public-read"},
-			{"NotImplemented", "X-Amz-Tagging", "a=b"},
+			{"InvalidTag", "X-Amz-Tagging", "a=b&a=c"},
 			{"NotImplemented", "X-Amz-Server-Side-Encryption-Customer-Algorithm", "AES256"},
 			{"MetadataTooLarge", "X-Amz-Meta-Note", strings.Repeat("x", 17_000)},
 		} {
 			f.requireError(test[0], "PUT", "key", generateBytes(1, size), append(test[1:], "Expect", "100-continue")...)
 		}
 	}
-	for _, query := range []string{"acl", "tagging", "retention", "unknown", "partNumber=1"} {
+	for _, query := range []string{"acl", "torrent", "retention", "unknown", "partNumber=1"} {
 		f.requireError("NotImplemented", "PUT", "key?"+query, []byte("replacement"))
 	}
-	f.requireError("NotImplemented", "DELETE", "key?tagging", nil)
+	f.requireError("NotImplemented", "DELETE", "key?acl", nil)
 	f.requireError("NoSuchVersion", "DELETE", "key?versionId=1", nil)
 	deletion := "<Delete><Object><Key>key</Key></Object></Delete>"
 	for _, body := range []string{"", deletion[:len(deletion)-1], deletion + "<a/>", strings.ReplaceAll(deletion, "Delete", "Other")} {

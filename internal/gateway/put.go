@@ -22,13 +22,17 @@ func (g *Gateway) putObject(r *request) error {
 	if err != nil {
 		return err
 	}
+	tags, err := s3metadata.ParseTags(r.Header)
+	if err != nil {
+		return err
+	}
 	body, algorithm, err := r.openData()
 	if err != nil {
 		return err
 	}
 	var info coset.ObjectInfo
 	err = r.runWithUploadKeepAlive(func() (err error) {
-		info, err = g.storeObject(r, body, metadata, algorithm, coset.VersionID{})
+		info, err = g.storeObject(r, body, metadata, tags, algorithm, coset.VersionID{})
 		return err
 	})
 	if err != nil {
@@ -54,7 +58,7 @@ func (g *Gateway) resolveObjectConditions(r *request, replacedVersion coset.Vers
 // and the MD5 if data computes it, to metadata. Nothing is stored unless data ends with io.EOF.
 // replacedVersion is that of resolveWriteConditions.
 func (g *Gateway) storeObject(
-	r *request, data *checksum.Reader, metadata coset.Metadata, algorithm *checksum.Algorithm, replacedVersion coset.VersionID,
+	r *request, data *checksum.Reader, metadata coset.Metadata, tags coset.Tags, algorithm *checksum.Algorithm, replacedVersion coset.VersionID,
 ) (coset.ObjectInfo, error) {
 	length := data.GetDeclaredLength()
 	conditions, err := g.resolveObjectConditions(r, replacedVersion)
@@ -67,7 +71,7 @@ func (g *Gateway) storeObject(
 	}
 	data.AddAlgorithm(algorithm)
 	isWithinMD5Limit := length >= 0 && length <= g.options.MD5SizeLimit || g.options.MD5SizeLimit >= maxBodySize
-	options := coset.PutOptions{Conditions: conditions.Conditions, Metadata: metadata, SizeHint: max(0, length), StartedAt: r.startedAt}
+	options := coset.PutOptions{Conditions: conditions.Conditions, Metadata: metadata, Tags: tags, SizeHint: max(0, length), StartedAt: r.startedAt}
 	options.GetTrailingMetadata = func() coset.Metadata { return collectObjectChecksums(data, algorithm) }
 	if isWithinMD5Limit && metadata[s3metadata.ContentMD5Name] == "" {
 		options.Hash = data.AddExternalAlgorithm(checksum.MD5)
@@ -90,10 +94,10 @@ func (g *Gateway) storeObject(
 		if _, err := io.Copy(io.Discard, input); err != nil {
 			return info, err
 		}
-		return g.findRepeatedWrite(r, digest, metadata)
+		return g.findRepeatedWrite(r, digest, metadata, tags)
 	}
 	if err == nil && mayBeWriteOnce {
-		g.caches.recentWrites.add(r.getRecentWriteKey(digest), recentWrite{info, metadata})
+		g.caches.recentWrites.add(r.getRecentWriteKey(digest), recentWrite{info, metadata, tags})
 	}
 	return info, conditions.convertError(err)
 }

@@ -67,7 +67,6 @@ var unsupportedHeaders = map[string][]string{
 	"X-Amz-Acl":                        {"private", "bucket-owner-full-control", "bucket-owner-read"},
 	"X-Amz-Grant-":                     nil,
 	"X-Amz-Storage-Class":              {"STANDARD"},
-	"X-Amz-Tagging":                    {"COPY", "REPLACE"}, // the values of x-amz-tagging-directive
 	"X-Amz-Object-Lock-":               {"OFF"},
 	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
 	"X-Amz-Server-Side-Encryption-Cus": nil,

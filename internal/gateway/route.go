@@ -48,7 +48,9 @@ var routes = []route{
 	{"PutObject", auth.Write, http.MethodPut, objectResource, "", nil, (*Gateway).putObject},
 	{"DeleteObject", auth.Delete, http.MethodDelete, objectResource, "", versionParameters, (*Gateway).deleteObject},
 	{"GetObjectAttributes", auth.Read, http.MethodGet, objectResource, "attributes", versionParameters, (*Gateway).getObjectAttributes},
-	{"GetObjectTagging", auth.Read, http.MethodGet, objectResource, "tagging", versionParameters, serveConstant("Tagging", emptyTagging{})},
+	{"GetObjectTagging", auth.Read, http.MethodGet, objectResource, "tagging", versionParameters, (*Gateway).getObjectTagging},
+	{"PutObjectTagging", auth.Write, http.MethodPut, objectResource, "tagging", versionParameters, (*Gateway).putObjectTagging},
+	{"DeleteObjectTagging", auth.Write, http.MethodDelete, objectResource, "tagging", versionParameters, (*Gateway).deleteObjectTagging},
 	{"GetObjectAcl", auth.Read, http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
 
 	{"CreateMultipartUpload", auth.Write, http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},

@@ -133,7 +133,11 @@ func (g *Gateway) createUpload(r *request) error {
 		return err
 	}
 	conditions.addToMetadata(metadata)
-	upload, err := g.client.CreateUpload(r.Context(), r.bucket, r.key, metadata)
+	tags, err := s3metadata.ParseTags(r.Header)
+	if err != nil {
+		return err
+	}
+	upload, err := g.client.CreateTaggedUpload(r.Context(), r.bucket, r.key, metadata, tags)
 	if err != nil {
 		return err
 	}

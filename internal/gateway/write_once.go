@@ -20,7 +20,7 @@ import (
 // rcloneTimeName is the metadata that rclone rewrites after a file was touched. A write-once object keeps its first value.
 const rcloneTimeName = s3metadata.UserPrefix + "mtime"
 
-var errWriteOnce = s3error.AccessDenied.Errorf("The key exists with other contents or metadata, and the bucket is write-once. Use another key.")
+var errWriteOnce = s3error.AccessDenied.Errorf("The key exists with other contents, metadata or tags, and the bucket is write-once. Use another key.")
 
 var errDeletedDuringWrite = s3error.ServiceUnavailable.Errorf("The key was taken, and was deleted during the request. Nothing was stored. Send it again.")
 
@@ -51,6 +51,7 @@ type recentWriteKey struct {
 type recentWrite struct {
 	info     coset.ObjectInfo
 	metadata coset.Metadata
+	tags     coset.Tags
 }
 
 func (r *request) getRecentWriteKey(digest *contentDigest) recentWriteKey {
@@ -71,8 +72,8 @@ func (g *Gateway) findTakenKey(r *request) (isWriteOnce bool, existing *coset.Ob
 	return true, &info, err
 }
 
-// findRepeatedWrite returns the current version of the request's key if it has the contents of digest and metadata, and otherwise errWriteOnce.
-func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata coset.Metadata) (coset.ObjectInfo, error) {
+// findRepeatedWrite returns the current version of the request's key if it has the contents of digest, metadata and any tags, and otherwise errWriteOnce.
+func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata coset.Metadata, tags coset.Tags) (coset.ObjectInfo, error) {
 	var object *coset.Object
 	// Without this check, a key pair could confirm a guess of contents that it may not read.
 	err := coset.ErrPermission
@@ -80,7 +81,7 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 		object, err = g.client.OpenObject(r.Context(), r.bucket, r.key)
 	}
 	if errors.Is(err, coset.ErrPermission) {
-		if recent, isFound := g.caches.recentWrites.get(r.getRecentWriteKey(digest)); isFound && isSameMetadata(recent.metadata, metadata) {
+		if recent, isFound := g.caches.recentWrites.get(r.getRecentWriteKey(digest)); isFound && isSameMetadata(recent.metadata, metadata) && maps.Equal(recent.tags, tags) {
 			return recent.info, g.checkStillCurrent(r, recent.info.Version)
 		}
 		return coset.ObjectInfo{}, errWriteOnce
@@ -96,6 +97,11 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 	}
 	if object.GetInfo().Size != digest.size || !isSameMetadata(storedMetadata, metadata) {
 		return coset.ObjectInfo{}, errWriteOnce
+	}
+	if len(tags) > 0 {
+		if storedTags, err := object.ReadTags(r.Context()); err != nil || !maps.Equal(storedTags, tags) {
+			return coset.ObjectInfo{}, cmp.Or[error](err, errWriteOnce)
+		}
 	}
 	reader, err := object.NewRangeReader(r.Context(), 0, -1)
 	if err != nil {

@@ -91,6 +91,7 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 		"X-Amz-Sdk-Checksum-Algorithm", "CRC32", "X-Amz-Checksum-Crc32", base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(contents))),
 	}
 	metadata := []string{"X-Amz-Meta-Sample", hex.EncodeToString(contents[:16]), "Content-Type", "application/x-" + computeHash(contents[1:])}
+	metadata = append(metadata, "X-Amz-Tagging", "sample="+computeHash(contents[2:]))
 	sendRequest(http.StatusOK, "PUT", "plain", contents)
 	sendRequest(http.StatusOK, "PUT", "object", contents, slices.Concat(headers, metadata)...)
 	for header := range slices.Chunk(slices.Delete(slices.Clone(headers), 4, 6), 2) {
@@ -107,6 +108,10 @@ func (b *testbed) runGateway(client *coset.Client, contents []byte) {
 	}
 	etag = sendRequest(http.StatusOK, "HEAD", "object", nil).Header.Get("ETag")
 	sendRequest(http.StatusPartialContent, "GET", "object", nil, "Range", "bytes=100-199", "If-Match", etag)
+	tag := "<Tag><Key>" + computeHash(contents[3:]) + "</Key><Value>" + computeHash(contents[4:]) + "</Value></Tag>"
+	sendRequest(http.StatusOK, "PUT", "object?tagging", []byte("<Tagging><TagSet>"+tag+"</TagSet></Tagging>"))
+	sendRequest(http.StatusBadRequest, "PUT", "object?tagging", []byte("<Tagging><TagSet>"+tag+tag+"</TagSet></Tagging>"))
+	sendRequest(http.StatusOK, "GET", "object?tagging", nil)
 	sendRequest(http.StatusOK, "GET", "?list-type=2&prefix=o", nil)
 
 	scrape := httptest.NewRecorder()

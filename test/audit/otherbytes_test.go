@@ -139,6 +139,7 @@ func (b *testbed) auditOtherBytes() {
 		require.NoError(b, err)
 		b.readPastWrongShares(client, contents)
 		b.runVersioning(client, contents, metadata)
+		b.runTagging(client, contents)
 	}, func(segments []*writtenSegment) {
 		code, err := b.config.GetCode(segments[0].descriptor.Dimension)
 		require.NoError(b, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
@@ -24,6 +25,8 @@ func (b *testbed) auditSealing() {
 		b.putFile(client, "empty", nil, nil)
 		b.putFile(client, "large", large, metadata)
 		b.putMultipart(client, "multipart", part, metadata)
+		_, err := client.PutTags(b.Context(), clustertest.Bucket, "empty", coset.VersionID{}, coset.Tags{"consent": "0815-confidential"})
+		require.NoError(b, err)
 		b.requireContents(client, "large", large)
 		b.requireContents(client, "multipart", slices.Concat(part, part))
 	})
@@ -38,6 +41,7 @@ func (b *testbed) auditSealing() {
 	}
 	require.Equal(b, []int{1, 2}, []int{bytes.Count(payloads, large), bytes.Count(payloads, part)})
 	require.GreaterOrEqual(b, bytes.Count(payloads, []byte(metadata["patient"])), 5)
+	require.Equal(b, 1, bytes.Count(payloads, []byte("0815-confidential")))
 	c.addAdversaries(c.listChosenAdversaries()...)
 	// One job on the large segment has many lanes, as a job of the scheduler on real files does.
 	for _, s := range c.segments {

@@ -31,6 +31,8 @@ type UnreadableKey struct {
 	UploadID string `json:"upload_id,omitempty"`
 	// KeptVersionID is empty for the current version and for an upload.
 	KeptVersionID string `json:"kept_version_id,omitempty"`
+	// IsTagsOnly means that the version is readable, and only its tags are not.
+	IsTagsOnly bool `json:"tags_only,omitempty"`
 	// The fields below describe the segment with the lowest ClusterRank. Rank is that at its placement, and ClusterRank
 	// that of its shares in all groups, which is higher until a restored catalog has located them.
 	Rank        int `json:"rank"`
@@ -220,6 +222,10 @@ func (u unreadableSegments) yieldKeys(ctx context.Context, cluster *session.Sess
 			if candidate, isUnreadable := segments[id]; isUnreadable && (key.Dimension == 0 || candidate.ClusterRank < key.ClusterRank) {
 				key = candidate
 			}
+		}
+		if key.Dimension == 0 && reference.Tags != nil {
+			key = segments[*reference.Tags]
+			key.IsTagsOnly = true
 		}
 		if key.Dimension == 0 {
 			continue

@@ -32,6 +32,12 @@ func (c *Client) Delete(ctx context.Context, request catalog.DeleteRequest) ([]c
 	return results, nil
 }
 
+// SetTags replaces the tags of a version. Its errors are those of Commit.
+func (c *Client) SetTags(ctx context.Context, request catalog.SetTagsRequest) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetTags: &request})
+	return err
+}
+
 // ExtendRetention keeps a version readable for another Timing.Retention if it has been superseded.
 // A reader calls it about every third of that time. It fails with errcode.ErrNotFound once the
 // version is dead.

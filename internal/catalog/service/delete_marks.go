@@ -46,10 +46,11 @@ type deleteMarkBroadcast struct {
 // markDelete follows the commit of mutation, so each backup that lacks it has at most the current sequence.
 func (s *Service) markDelete(mutation *catalog.Mutation, result *commands.Result) error {
 	_, isMove := mutation.GetMovedKey()
-	summary, isDelete := s.machine.GetSummary(), isMove || mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil
+	summary, isDelete := s.machine.GetSummary(), isMove || mutation.Delete != nil || mutation.Purge != nil || mutation.AbortUpload != nil ||
+		mutation.SetTags != nil && mutation.SetTags.Tags == nil
 	isRemoval, bucket := isDelete || mutation.DeleteBucket != nil, mutation.DescribeAccess().Bucket
 	// An overwrite counts, because the delete of its version would leave only a mark with sequence 0.
-	changesBackup := (isRemoval || mutation.Commit != nil || mutation.CompleteUpload != nil) && !result.KeepsBackedUpVersions
+	changesBackup := (isRemoval || mutation.Commit != nil || mutation.CompleteUpload != nil || mutation.SetTags != nil) && !result.KeepsBackedUpVersions
 	// Until a restore is released, a newer backup may have any key, also one that this state lacks.
 	if summary != nil && summary.ProtectedEpochEnd != 0 && isRemoval {
 		changesBackup = true

@@ -60,6 +60,8 @@ func (t *execution) runDueTasks(budget int) int {
 			t.ExpireUpload(due.Upload, due.PartList)
 		} else if due.Grant != nil {
 			t.ForgetGrant(due.Grant)
+		} else if due.Trim != nil {
+			t.TrimChanges(due.Trim)
 		} else if due.Expiry != nil {
 			budget = t.ExpireVersions(due.Expiry, budget)
 		} else if budget = t.EndRetention(due, budget); budget <= 0 {

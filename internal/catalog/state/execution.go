@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/objectrules"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -95,6 +96,10 @@ func (t *execution) executeOnce() {
 	if written != nil && t.Result.Code != errcode.OK {
 		t.DeclareDead(written.Record.Descriptor.ComputeID(), written.Record.Placement)
 	}
+	// This has no effect on tags that the mutation has registered.
+	if tags := mutation.GetAttachedTags(); tags != nil {
+		t.AbandonSegments(&catalog.AbandonRequest{Descriptors: []segment.Descriptor{tags.Record.Descriptor}, Placement: tags.Record.Placement})
+	}
 }
 
 func (t *execution) executeMutation(mutation *catalog.Mutation) error {
@@ -112,6 +117,8 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.DeleteBucket(mutation.DeleteBucket.Name)
 	case mutation.ConfigureBucket != nil:
 		return t.ConfigureBucket(mutation.ConfigureBucket)
+	case mutation.SetTags != nil:
+		return t.SetTags(mutation.SetTags)
 	case mutation.Undelete != nil:
 		return t.UndeleteVersion(mutation.Undelete)
 	case mutation.Purge != nil:

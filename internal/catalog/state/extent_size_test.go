@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -27,6 +28,9 @@ func measureFileRecords(t testing.TB, fileCount int) (recordBytes, databaseBytes
 	measure := func() (recordBytes, databaseBytes float64) {
 		h.closeOpenEpochs()
 		h.advanceClock(testUploadExpiry)
+		for range 2 {
+			h.advanceClock(changelog.MinLifetime)
+		}
 		for key, value := range h.dumpRecords() {
 			if key[0] == schema.TableAudit || key[0] == schema.TableDeadLog { // The audit log and the dead logs have limits of their own.
 				require.NoError(t, h.database.Delete([]byte(key), nil))

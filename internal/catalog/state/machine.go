@@ -27,6 +27,8 @@ type Machine struct {
 	OnRead func(*catalog.AuditRecord, catalog.CallID)
 	// OnPosition, if set, receives the published position, and whether a command since the last call had a Position. It must not block.
 	OnPosition func(applied catalog.Position, hasClockReading bool)
+	// OnChanges, if set, receives the buckets whose published change log has grown or ended. It must not block, or keep the slice.
+	OnChanges func(buckets []string)
 
 	applied transaction.AppliedState
 
@@ -105,6 +107,10 @@ func (m *Machine) loadState(reader pebble.Reader) error {
 func (m *Machine) Publish() {
 	m.grantGeneration.Store(m.applied.GrantGeneration)
 	m.publishPosition()
+	if m.OnChanges != nil && len(m.applied.ChangedBuckets) > 0 {
+		m.OnChanges(m.applied.ChangedBuckets)
+	}
+	m.applied.ChangedBuckets = m.applied.ChangedBuckets[:0]
 	if signal := m.nextPublication.Swap(nil); signal != nil {
 		close(*signal)
 	}

@@ -201,6 +201,6 @@ func (m *model) checkEverythingIsFreed() {
 	require.Equal(m, catalog.Totals{}, m.GetStatus().Totals)
 	require.Len(m, m.getMap().Placements, len(m.listWritablePlacements()))
 	for key := range m.dumpRecords() {
-		require.NotContains(m, []byte{schema.TableBucket, schema.TableCompletedUpload, schema.TableIndex, schema.TableObject, schema.TablePage, schema.TablePart, schema.TableQueue, schema.TableResult, schema.TableSegment, schema.TableUpload}, key[0])
+		require.NotContains(m, []byte{schema.TableBucket, schema.TableChange, schema.TableCompletedUpload, schema.TableIndex, schema.TableObject, schema.TablePage, schema.TablePart, schema.TableQueue, schema.TableResult, schema.TableSegment, schema.TableUpload}, key[0])
 	}
 }

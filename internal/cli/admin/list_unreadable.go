@@ -30,6 +30,9 @@ func (d unreadableKeyDocument) String() string {
 	} else if d.KeptVersionID != "" {
 		kind = "kept version " + d.KeptVersionID
 	}
+	if d.IsTagsOnly {
+		kind = "only the tags of " + kind
+	}
 	return fmt.Sprintf("%-11s  rank %2d of %d  %s  %s", state, d.Rank, d.Dimension, kind, objectpath.QuoteKey(d.Bucket+"/"+d.Key))
 }
 
@@ -65,7 +68,7 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 					"so keep those keys and repeat the command later", keyCount, lostCount)
 			case keyCount > 0:
 				return errcode.New(errcode.Unavailable, "lost keys: %d; every server answers, so write them again or delete them, "+
-					"and abort the uploads", keyCount)
+					"and abort the uploads; where only the tags are lost, keep the key and run coset tag replace", keyCount)
 			}
 			return printReadableVerdict(command, cluster, flags.Timeout)
 		}),

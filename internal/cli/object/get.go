@@ -20,7 +20,7 @@ import (
 )
 
 type getCommand struct {
-	version     versionFlag
+	version     base.VersionFlag
 	isRecursive bool
 	byteRange   byteRange
 	client      *coset.Client

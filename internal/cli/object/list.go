@@ -19,6 +19,7 @@ type objectDocument struct {
 	Version    string         `json:"version"`
 	PartCount  int            `json:"part_count"`
 	Metadata   coset.Metadata `json:"metadata,omitempty"`
+	Tags       coset.Tags     `json:"tags,omitempty"`
 	Key        string         `json:"key"`
 }
 

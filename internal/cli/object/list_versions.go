@@ -1,7 +1,6 @@
 package object
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/tinmoor/coset"
@@ -29,19 +28,4 @@ func (d listedVersionDocument) String() string {
 		state = "alias"
 	}
 	return fmt.Sprintf("%s %-7s %s", d.Version, state, formatListLine(d.ModifiedAt.Format(base.VersionTimeLayout), d.Size, d.Key))
-}
-
-// versionFlag is the value of --version. It is zero if the flag is not given.
-type versionFlag coset.VersionID
-
-func (v *versionFlag) String() string { return "" }
-
-func (v *versionFlag) Type() string { return "id" }
-
-func (v *versionFlag) Set(text string) error {
-	id, err := coset.ParseID[coset.VersionID](text)
-	if *v = versionFlag(id); err != nil || id == (coset.VersionID{}) {
-		return errors.New("expected the 32 hexadecimal digits that ls --versions prints")
-	}
-	return nil
 }

@@ -37,6 +37,7 @@ func NewPutCommand(flags *base.Flags) *cobra.Command {
 	set.BoolVar(&put.Options.IfNoneMatch, "no-overwrite", false, "fail if the key exists")
 	set.StringVar(&put.ifMatch, "if-match", "", "fail unless `VERSION` is the current version")
 	set.Var((*metadataFlag)(&put.Options.Metadata), "metadata", "sealed metadata as `NAME=VALUE` pairs")
+	set.Var((*base.TagsFlag)(&put.Options.Tags), "tag", "a sealed tag as `NAME=VALUE`; repeat it for more")
 	set.Var((*minAgeFlag)(&put.minAge), "min-age", "with -r, fail the files that were modified within `DURATION` (default 15m where writers cannot be detected)")
 	command.MarkFlagsMutuallyExclusive("if-match", "recursive")
 	command.MarkFlagsMutuallyExclusive("if-match", "no-overwrite")

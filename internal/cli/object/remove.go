@@ -25,7 +25,7 @@ type removal struct {
 	output                          io.Writer
 	isRecursive, isDryRun, isForced bool
 	isPurge, isJSON                 bool
-	version                         versionFlag
+	version                         base.VersionFlag
 	keyListPath                     string
 }
 

@@ -17,7 +17,7 @@ func NewStatCommand(flags *base.Flags) *cobra.Command {
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "stat [--json] BUCKET/KEY",
-		Short: "Print the verified size, version and metadata of an object",
+		Short: "Print the verified size, version, metadata and tags of an object",
 		Args:  cobra.ExactArgs(1),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := objectpath.Parse(arguments[0])
@@ -33,6 +33,9 @@ func NewStatCommand(flags *base.Flags) *cobra.Command {
 			if document.Metadata, err = object.ReadMetadata(command.Context()); err != nil {
 				return fmt.Errorf("read the metadata of %s: %w", path, err)
 			}
+			if document.Tags, err = object.ReadTags(command.Context()); err != nil {
+				return fmt.Errorf("%s: %w", path, err)
+			}
 			if isJSON {
 				return base.PrintJSON(command.OutOrStdout(), document)
 			}
@@ -40,6 +43,9 @@ func NewStatCommand(flags *base.Flags) *cobra.Command {
 				document.Bucket, objectpath.QuoteKey(document.Key), document.Size, document.ModifiedAt.Format(base.VersionTimeLayout), document.Version, document.PartCount)
 			for _, name := range slices.Sorted(maps.Keys(document.Metadata)) {
 				text += fmt.Sprintf("metadata: %s=%s\n", objectpath.QuoteKey(name), objectpath.QuoteKey(document.Metadata[name]))
+			}
+			for _, name := range slices.Sorted(maps.Keys(document.Tags)) {
+				text += fmt.Sprintf("tag:      %s=%s\n", objectpath.QuoteKey(name), objectpath.QuoteKey(document.Tags[name]))
 			}
 			_, err = io.WriteString(command.OutOrStdout(), text)
 			return err

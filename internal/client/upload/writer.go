@@ -33,6 +33,8 @@ type WriteRequest struct {
 	GetTrailer func() (transfer.Trailer, error)
 	// Commit registers the segment. After errcode.ErrStale, the write starts again.
 	Commit func(context.Context, catalog.WrittenSegment) error
+	// HasNestedWrite means that Commit writes another segment, so it must hold no memory that this write waits for.
+	HasNestedWrite bool
 }
 
 // WriteSegment encodes request.Input, stores its shares and commits them. It retries with a new ID,
@@ -117,6 +119,10 @@ func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequ
 	}
 	if a.finish(err == nil); err != nil {
 		return a, err
+	}
+	if request.HasNestedWrite {
+		u.Budget.ReleaseGranted(memory.ShareReservation, a.commitBytes)
+		a.commitBytes = 0
 	}
 	err = a.commit(ctx, request)
 	if errors.Is(err, errcode.ErrStale) && a.isPlacementReplaced(u.catalog.GetCachedMap()) {

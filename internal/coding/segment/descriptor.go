@@ -98,6 +98,11 @@ type Binding struct {
 	Role       Role
 }
 
+// NewTagsBinding returns the binding of the tags of one version of key.
+func NewTagsBinding(key string, versionID [16]byte) Binding {
+	return Binding{Key: key, Upload: versionID, Role: RoleTags}
+}
+
 // BindingDigest is the additional authenticated data of every chunk of a segment. In an extent it is an input of each piece's.
 type BindingDigest [sha256.Size]byte
 

@@ -30,6 +30,7 @@ var (
 	InvalidPart                       = Code{"InvalidPart", http.StatusBadRequest}
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
+	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}
 	InvalidToken                      = Code{"InvalidToken", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
 	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}

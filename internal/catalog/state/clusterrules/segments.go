@@ -24,16 +24,9 @@ func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength
 	if record.Descriptor.IsExtent {
 		shorter = t.FindSegment(id)
 	}
-	placement := t.Cluster.Map.FindPlacement(record.Placement)
-	if placement == nil || placement.Successor != 0 || shorter != nil && shorter.Record.Placement != placement.ID {
-		return errcode.New(errcode.Stale, "placement %d was replaced during the write; write again", record.Placement)
-	}
-	holders, possibleHolders := t.checkAcknowledgements(placement, written.Acknowledgements)
-	if dimension := record.Descriptor.Dimension; !t.Config.SatisfiesWriteRule(holders, dimension) {
-		if t.Config.SatisfiesWriteRule(possibleHolders, dimension) {
-			return t.DeferRequest(errcode.Unavailable, "%d of the acknowledging disks are not registered yet", possibleHolders.Count()-holders.Count())
-		}
-		return errcode.New(errcode.Stale, "%d acknowledgements from current disks do not satisfy the write rule at dimension %d; write again", holders.Count(), dimension)
+	placement, holders, err := t.CheckWrittenSegment(written, shorter)
+	if err != nil {
+		return err
 	}
 	registered := &schema.SegmentRecord{Record: *record, ShareLength: shareLength}
 	if shorter != nil {
@@ -53,6 +46,23 @@ func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength
 	t.exposeNewSegment(placement, registered, holders, written.StartMapVersion)
 	t.exposeAcknowledgedShares(registered, t.listRetiredHolders(placement, written.Acknowledgements))
 	return nil
+}
+
+// CheckWrittenSegment returns the refusal of StoreWrittenSegment, and stores nothing. shorter is the record of a registered extent, or nil.
+func (t *Rules) CheckWrittenSegment(written *catalog.WrittenSegment, shorter *schema.SegmentRecord) (placement *topology.Placement, holders mrlrc.ShareSet, err error) {
+	record := &written.Record
+	placement = t.Cluster.Map.FindPlacement(record.Placement)
+	if placement == nil || placement.Successor != 0 || shorter != nil && shorter.Record.Placement != placement.ID {
+		return nil, holders, errcode.New(errcode.Stale, "placement %d was replaced during the write; write again", record.Placement)
+	}
+	holders, possibleHolders := t.checkAcknowledgements(placement, written.Acknowledgements)
+	if dimension := record.Descriptor.Dimension; !t.Config.SatisfiesWriteRule(holders, dimension) {
+		if t.Config.SatisfiesWriteRule(possibleHolders, dimension) {
+			return nil, holders, t.DeferRequest(errcode.Unavailable, "%d of the acknowledging disks are not registered yet", possibleHolders.Count()-holders.Count())
+		}
+		return nil, holders, errcode.New(errcode.Stale, "%d acknowledgements from current disks do not satisfy the write rule at dimension %d; write again", holders.Count(), dimension)
+	}
+	return placement, holders, nil
 }
 
 // checkAcknowledgements returns the share indexes that a registered disk acknowledged. possibleHolders

@@ -167,6 +167,8 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 		for _, target := range mutation.Delete.Targets {
 			keys = append(keys, makeConflictKey(mutation.Delete.Bucket, target.Key))
 		}
+	case mutation.SetTags != nil:
+		keys = append(keys, makeConflictKey(mutation.SetTags.Bucket, mutation.SetTags.Key))
 	case mutation.Undelete != nil:
 		keys = append(keys, makeConflictKey(mutation.Undelete.Bucket, mutation.Undelete.Key))
 	case mutation.Purge != nil && mutation.Purge.IsPrefix:

@@ -11,7 +11,7 @@ import (
 func (t *Rules) storeAlias(bucket *schema.BucketRecord, entry *schema.HistoryRecord, object *schema.ObjectRecord, modifiedAt catalog.Timestamp, earlierTimes []catalog.Timestamp) {
 	alias := &schema.AliasRecord{Summary: object.GetSummary(), Target: catalog.GetTag(object.Head), EarlierTimes: earlierTimes}
 	suffix := alias.Summary.ID[catalog.VersionIDPrefixLength:]
-	alias.Summary.ModifiedAt = modifiedAt
+	alias.Summary.ModifiedAt, alias.Summary.TagsID = modifiedAt, catalog.Tag{}
 	for isTaken := true; isTaken; {
 		binary.BigEndian.PutUint32(suffix, binary.BigEndian.Uint32(suffix)+(uint32(entry.Sequence)|1))
 		isTaken = alias.Summary.ID == alias.Target || t.FindHistoryEntry(bucket.Name, entry.Key, alias.Summary.ID) != nil

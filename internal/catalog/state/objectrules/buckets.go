@@ -25,6 +25,7 @@ func (t *Rules) CreateBucket(request *catalog.CreateBucketRequest) error {
 	if err := t.recordBucketChange(bucket.Name, 0, bucketTombstoneName); err != nil {
 		return err
 	}
+	bucket.Changes.CreatedAt = t.Counters.Position
 	bucket.PurgedKeyCount = t.CountPurgeMarkers(bucket.Name)
 	t.storeBucket(bucket)
 	t.Counters.Totals.BucketCount++
@@ -59,6 +60,8 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
 	t.DeleteRecord(schema.MakeNameKey(schema.TableBucket, name))
 	t.DeleteRecord(schema.MakeNameKey(schema.TableCORS, name))
+	t.dropChanges(bucket, bucket.Changes.End)
+	t.markBucketChanged(name)
 	t.RevokeBucketGrants(name)
 	t.Counters.Totals.BucketCount--
 	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")

@@ -38,6 +38,9 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	case original == nil:
 		return nil, errcode.New(errcode.InvalidPart, "version %x of key %q is neither current nor kept", from.Version, from.Key)
 	}
+	if err := t.checkSourceTags(from.Key, original, request.Condition); err != nil && from.IsMoved {
+		return nil, err
+	}
 	sources := slices.Collect(t.ScanListedSegments(original.PartList))
 	if original.PartList == 0 {
 		sources = []segment.ID{original.Head}

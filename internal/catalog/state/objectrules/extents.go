@@ -27,8 +27,7 @@ func (t *Rules) ExtendUpload(request *catalog.ExtendUploadRequest) error {
 		return t.extendRegistered(request, id, registered)
 	}
 	tombstoneKey := schema.MakeTombstoneKey(id, epoch)
-	if clusterMap := &t.Cluster.Map; epoch < clusterMap.FirstOpenEpoch || epoch > clusterMap.UploadEpoch ||
-		t.LoadRecord(tombstoneKey, new(catalog.MutationResult)) {
+	if !t.isRegistrable(&record.Descriptor) {
 		if _, _, err := t.GetUploadOrStream(request.GetUpload()); err != nil && !request.StartsStream {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 )
 
@@ -50,7 +51,7 @@ func (t *Rules) destroyHistoryEntry(bucket *schema.BucketRecord, entry *schema.H
 	t.recordDestroyedEntry(bucket, entry, action)
 	t.removeHistoryEntry(bucket, entry)
 	if entry.Object != nil {
-		t.retireSegments(bucket.Name, entry.Key, entry.Object.Head, entry.Object.PartList)
+		t.retireVersion(bucket.Name, entry.Key, entry.Object)
 	}
 	t.appendVersionAudit(action, bucket.Name, entry.Key, entry.GetSummary().ID)
 }
@@ -111,7 +112,7 @@ func (t *Rules) promoteNewestVersion(bucket *schema.BucketRecord, key string, de
 			entry.Object.HasAmbiguousDate = true
 		}
 		t.recordCurrentVersion(bucket.Name, key, nil, entry.Object)
-		t.storeCurrentObject(bucket, key, entry.Object)
+		t.storeCurrentObject(bucket, changelog.Write, key, entry.Object)
 	}
 }
 

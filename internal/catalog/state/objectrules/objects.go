@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -49,7 +50,7 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
 		return err
 	}
-	if err := t.RegisterSegment(&request.Head); err != nil {
+	if err := t.registerHead(object, &request.Head, request.Tags); err != nil {
 		return err
 	}
 	if stream != nil {
@@ -106,26 +107,28 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 		t.recordSelfMove(previous, object, condition)
 		t.releaseNullVersion(bucket, key)
 		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
-		t.storeCurrentObject(bucket, key, object)
+		t.storeCurrentObject(bucket, changelog.Write, key, object)
 	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())
 	t.appendVersionAudit(action, bucket.Name, key, t.Result.Version.ID)
 }
 
-func (t *Rules) storeCurrentObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+func (t *Rules) storeCurrentObject(bucket *schema.BucketRecord, kind changelog.Kind, key string, object *schema.ObjectRecord) {
+	t.appendChange(bucket, kind, key, object)
 	t.countObject(bucket, object, +1)
 	t.StoreRecord(schema.MakeObjectKey(bucket.Name, key), object)
 }
 
 func (t *Rules) removeCurrentObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+	t.appendChange(bucket, changelog.Delete, key, object)
 	t.DeleteRecord(schema.MakeObjectKey(bucket.Name, key))
 	t.storeTombstone(bucket.Name, key, object)
 }
 
 func (t *Rules) retireObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
 	t.countObject(bucket, object, -1)
-	t.retireSegments(bucket.Name, key, object.Head, object.PartList)
+	t.retireVersion(bucket.Name, key, object)
 }
 
 // destroyObject removes the current version of key without keeping it. The caller stores bucket.
@@ -176,7 +179,8 @@ func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteT
 		return catalog.DeleteKeyNotFound, nil
 	case object == nil:
 		t.AppendAudit(catalog.AuditDelete, bucket.Name, target.Key, "")
-	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head):
+	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head),
+		target.IfTags != nil && *target.IfTags != object.GetTagsID() && t.HasFormat5():
 		return catalog.DeletePreconditionFailed, nil
 	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, object):
 		return catalog.DeleteWouldEndMove, nil

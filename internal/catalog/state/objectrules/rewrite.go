@@ -2,6 +2,7 @@ package objectrules
 
 import (
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -33,9 +34,12 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	case object.Size != previous.Size:
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
+	if err := t.checkSourceTags(key, previous, condition); err != nil {
+		return err
+	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
-	object.PendingMoveCount = previous.PendingMoveCount
+	object.PendingMoveCount, object.TagsChangedAt = previous.PendingMoveCount, previous.TagsChangedAt
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }
@@ -54,10 +58,10 @@ func (t *Rules) findReplacedObject(bucket *schema.BucketRecord, key string, cond
 func (t *Rules) storeRewrittenObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord) {
 	if current, entry := t.FindVersion(bucket.Name, key, catalog.GetTag(previous.Head)); current != nil {
 		t.retireObject(bucket, key, previous)
-		t.storeCurrentObject(bucket, key, object)
+		t.storeCurrentObject(bucket, changelog.Rewrite, key, object)
 	} else if entry != nil {
 		t.removeHistoryEntry(bucket, entry)
-		t.retireSegments(bucket.Name, key, previous.Head, previous.PartList)
+		t.retireVersion(bucket.Name, key, previous)
 		entry.Object = object
 		t.storeHistoryEntry(bucket, entry)
 	}

@@ -106,7 +106,7 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
-	if err := t.RegisterSegment(&request.Head); err != nil {
+	if err := t.registerHead(object, &request.Head, request.Tags); err != nil {
 		return err
 	}
 	if request.Manifest != nil {

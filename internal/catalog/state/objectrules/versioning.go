@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -140,7 +141,7 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 	t.recordUndelete(bucket, entry, object)
 	t.setWriteDate(bucket, request.Key, previous, object)
 	t.recordCurrentVersion(bucket.Name, request.Key, previous, object)
-	t.storeCurrentObject(bucket, request.Key, object)
+	t.storeCurrentObject(bucket, changelog.Write, request.Key, object)
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())
 	t.appendVersionAudit(catalog.AuditUndelete, bucket.Name, request.Key, t.Result.Version.ID)

@@ -107,7 +107,7 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 			slices.Contains(slices.Collect(v.ScanListedSegments(partList)), id))
 	}
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
-	if object := v.FindObject(reference.Bucket, key); object != nil && hasSegment(object.Head, object.PartList) {
+	if object := v.FindObject(reference.Bucket, key); object != nil && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
 		return true
 	}
 	allowsRead := func(head segment.ID, partList uint64) bool {
@@ -139,7 +139,7 @@ func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func
 			break
 		}
 		version, ids := catalog.UnnamedVersion{Key: schema.GetObjectName(request.Bucket, recordKey)}, []segment.ID{object.Head}
-		ids = slices.AppendSeq(ids, v.ScanListedSegments(object.PartList))
+		ids = slices.AppendSeq(ids, v.ScanListedSegments(object.PartList)) // Tags always have the statement of their writer.
 		for _, id := range ids {
 			if !v.HasName(id, version.Key, isNamed) {
 				version.Segments = append(version.Segments, v.RequireSegment(id).Record)

@@ -137,6 +137,9 @@ func (v *View) ListReducedObjects(request *catalog.ListRequest, fullDimension in
 		record := new(schema.ObjectRecord)
 		v.RequireRecord(schema.MakeObjectKey(request.Bucket, object.Key), record)
 		segments := append(slices.Collect(v.ScanListedSegments(record.PartList)), record.Head)
+		if record.HasTags() {
+			segments = append(segments, record.Tags)
+		}
 		if slices.ContainsFunc(segments, func(id segment.ID) bool { return v.RequireSegment(id).Record.Descriptor.Dimension < fullDimension }) {
 			response.Objects = append(response.Objects, object)
 		}

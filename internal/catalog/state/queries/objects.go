@@ -52,9 +52,15 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 	} else if version.KeyHistory = (catalog.KeyHistory{}); version.Alias != nil {
 		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}
+	if request.Purpose&catalog.WithSources == 0 {
+		version.TagsID = catalog.Tag{}
+	}
 	if request.Purpose.GetKind() != catalog.LookupForSummary {
 		version.Head = v.RequireSegment(object.Head).Record
 		v.selectVersionParts(version, object, request.Parts)
+		if version.TagsID != (catalog.Tag{}) {
+			version.Tags = &v.RequireSegment(object.Tags).Record
+		}
 	}
 	return version, nil
 }

@@ -36,7 +36,7 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 	}
 	prefix = schema.MakeBucketPrefix(schema.TableObject, request.Bucket)
 	for key, object := range ScanRecords[schema.ObjectRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
-		if !addReference(key, catalog.SegmentReference{Key: string(key[len(prefix):])}, object.Head, object.PartList) {
+		if !addReference(key, catalog.SegmentReference{Key: string(key[len(prefix):]), Tags: findTags(object)}, object.Head, object.PartList) {
 			return page
 		}
 	}
@@ -50,10 +50,18 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 	}
 	prefix = schema.MakeBucketPrefix(schema.TableHistory, request.Bucket)
 	for key, entry := range ScanRecords[schema.HistoryRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
-		reference := catalog.SegmentReference{Key: entry.Key, KeptVersion: new(entry.GetSummary().ID)}
+		reference := catalog.SegmentReference{Key: entry.Key, KeptVersion: new(entry.GetSummary().ID), Tags: findTags(entry.Object)}
 		if entry.Object != nil && !addReference(key, reference, entry.Object.Head, entry.Object.PartList) {
 			break
 		}
 	}
 	return page
+}
+
+// findTags returns the segment with the tags of object, which may be nil, or nil.
+func findTags(object *schema.ObjectRecord) *segment.ID {
+	if object == nil || !object.HasTags() {
+		return nil
+	}
+	return &object.Tags
 }

@@ -28,6 +28,9 @@ type ObjectRecord struct {
 	// HasManifest means that Head seals a manifest, and that PartList holds the version's sources. Hint is its layout hint.
 	HasManifest bool
 	Hint        []byte
+	// Tags is the segment that seals the version's tags, or zero. TagsChangedAt is the position of the last SetTagsRequest.
+	Tags          segment.ID
+	TagsChangedAt catalog.Position
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -55,6 +58,8 @@ type versionedObject struct {
 	HasManifest      bool                `cbor:"9,keyasint,omitempty"`
 	Hint             []byte              `cbor:"10,keyasint,omitempty"`
 	catalog.KeyHistory
+	Tags          segment.ID       `cbor:"120,keyasint,omitzero"`
+	TagsChangedAt catalog.Position `cbor:"121,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -65,18 +70,23 @@ func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
 func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 	return catalog.VersionSummary{
 		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
-		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History,
+		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History, TagsID: r.GetTagsID(),
 	}
 }
 
+func (r *ObjectRecord) HasTags() bool { return r.Tags != segment.ID{} }
+
+// GetTagsID returns zero for a version without tags.
+func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
+
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
-	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
-		r.HasManifest, r.Hint, r.History,
+		r.HasManifest, r.Hint, r.History, r.Tags, r.TagsChangedAt,
 	}), nil
 }
 
@@ -90,6 +100,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	err := codec.Unmarshal(data, &stored)
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
-	r.HasManifest, r.Hint = stored.HasManifest, stored.Hint
+	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
 	return err
 }

@@ -89,6 +89,7 @@ type BucketRecord struct {
 	MaxDeletedVersionTime catalog.Timestamp `cbor:"29,keyasint,omitempty"`
 	// PredecessorDeletedAt is the position at which the last bucket of this name was deleted, or 0.
 	PredecessorDeletedAt catalog.Position `cbor:"40,keyasint,omitempty"`
+	Changes              ChangeLogBounds  `cbor:"120,keyasint,omitzero"`
 }
 
 // Charge is the file bytes that one lab has in a version or an upload.
@@ -145,6 +146,7 @@ type Task struct {
 	Expiry *ExpiryTask `cbor:"7,keyasint,omitempty"`
 	// Grant is the grant to forget.
 	Grant *grant.Revocation `cbor:"90,keyasint,omitempty"`
+	Trim  *ChangeTrimTask   `cbor:"120,keyasint,omitempty"`
 }
 
 type ExpiryTask struct {

@@ -17,4 +17,6 @@ type AppliedState struct {
 	HasClockReading bool
 	// GrantGeneration is not stored. It rises with every change of the grants or their signers, and with every load.
 	GrantGeneration uint64
+	// ChangedBuckets names the buckets whose change log has grown or ended since the state was last published. It may repeat names.
+	ChangedBuckets []string
 }

@@ -1,0 +1,114 @@
+package objectrules
+
+import (
+	"fmt"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// SetTags also changes a version in a write-once bucket, as S3 does under a lock.
+func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
+	bucket, err := t.GetBucketRecord(request.Bucket)
+	if err != nil {
+		return err
+	}
+	object, entry := t.FindVersion(bucket.Name, request.Key, request.Version)
+	if entry != nil && request.MayBeKept {
+		object = entry.Object
+	}
+	switch {
+	case object == nil || catalog.GetTag(object.Head) != request.Version:
+		return errcode.New(errcode.Precondition, "key %q no longer has the version %x", request.Key, request.Version)
+	case request.IfTags != nil && *request.IfTags != object.GetTagsID():
+		return newTagsChangedError(request.Key)
+	}
+	if t.hasChangeLimits() {
+		if err := t.checkUnchangedSince(fmt.Sprintf("key %q", request.Key), max(object.ChangedAt, object.TagsChangedAt)); err != nil {
+			return err
+		}
+	}
+	var tags segment.ID
+	if request.Tags != nil {
+		if err := t.RegisterSegment(request.Tags); err != nil {
+			return err
+		}
+		tags = request.Tags.Record.Descriptor.ComputeID()
+	}
+	if object.HasTags() {
+		t.trackBackupChange(bucket.Name, object.ModifiedAt, -1)
+		t.retireSegments(bucket.Name, request.Key, object.Tags, 0)
+	}
+	object.Tags, object.TagsChangedAt = tags, t.Counters.Position
+	if entry != nil {
+		t.StoreRecord(schema.MakeHistoryKey(bucket.Name, request.Key, entry.Sequence), entry)
+	} else {
+		t.StoreRecord(schema.MakeObjectKey(bucket.Name, request.Key), object)
+		t.appendChange(bucket, changelog.SetTags, request.Key, object)
+		t.storeBucket(bucket)
+	}
+	t.appendVersionAudit(catalog.AuditSetTags, bucket.Name, request.Key, request.Version)
+	return nil
+}
+
+func newTagsChangedError(key string) error {
+	return errcode.New(errcode.Precondition, "the tags of key %q have changed meanwhile, or this client is of release 0.4.0 and would drop them", key)
+}
+
+// checkSourceTags applies catalog.Condition.SourceTags to the version of key that a rewrite or a move replaces.
+func (t *Rules) checkSourceTags(key string, source *schema.ObjectRecord, condition catalog.Condition) error {
+	if t.HasFormat5() && source.GetTagsID() != condition.SourceTags {
+		return newTagsChangedError(key)
+	}
+	return nil
+}
+
+// registerHead registers the head of object and, unless they are nil, its tags. After an error it has registered neither.
+func (t *Rules) registerHead(object *schema.ObjectRecord, head, tags *catalog.WrittenSegment) error {
+	if tags == nil {
+		return t.RegisterSegment(head)
+	}
+	descriptor := tags.Record.Descriptor
+	code, err := t.Config.GetCode(descriptor.Dimension)
+	if err != nil {
+		return err
+	}
+	if !t.isRegistrable(&descriptor) {
+		return errcode.New(errcode.Stale, "the segment of the tags is dead, or its upload epoch %d is not open; write again", descriptor.UploadEpoch)
+	}
+	if _, _, err := t.CheckWrittenSegment(tags, nil); err != nil {
+		return err
+	}
+	if err := t.RegisterSegment(head); err != nil {
+		return err
+	}
+	object.Tags = descriptor.ComputeID()
+	t.StoreRecord(schema.MakeTombstoneKey(object.Tags, descriptor.UploadEpoch), new(catalog.MutationResult))
+	return t.StoreWrittenSegment(tags, segment.NewLayout(code, descriptor, tags.Record.TrailerLength).GetShareLength())
+}
+
+// isRegistrable reports whether the segment's upload epoch is open, and it has never been registered or declared dead.
+func (t *Rules) isRegistrable(descriptor *segment.Descriptor) bool {
+	epoch := descriptor.UploadEpoch
+	return epoch >= t.Cluster.Map.FirstOpenEpoch && epoch <= t.Cluster.Map.UploadEpoch &&
+		!t.LoadRecord(schema.MakeTombstoneKey(descriptor.ComputeID(), epoch), new(catalog.MutationResult))
+}
+
+// retireVersion is retireSegments for all segments of a version of key.
+func (t *Rules) retireVersion(bucket, key string, object *schema.ObjectRecord) {
+	t.retireSegments(bucket, key, object.Head, object.PartList)
+	if !object.HasTags() {
+		return
+	}
+	dueAt := t.GetRetentionEnd()
+	if t.Request != nil {
+		// A move ends the access of a prefix grant, which covers retired segments.
+		if movedKey, isMove := t.Request.Mutation.GetMovedKey(); isMove && movedKey == key {
+			dueAt = t.Counters.Clock
+		}
+	}
+	t.retireSegmentsAt(dueAt, bucket, key, object.Tags, 0)
+}

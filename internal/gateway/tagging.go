@@ -1,0 +1,78 @@
+package gateway
+
+import (
+	"context"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/s3error"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
+)
+
+// tagCountTimeout bounds the delay of an object whose tags cannot be read.
+const tagCountTimeout = 3 * time.Second
+
+func (g *Gateway) getObjectTagging(r *request) error {
+	tags, info, err := g.client.GetTags(r.Context(), r.bucket, r.key, r.version)
+	if err != nil {
+		return r.convertLookupError(err)
+	}
+	r.setVersionID(info)
+	return r.writeResult("Tagging", s3metadata.Tagging{TagSet: s3metadata.NewTagSet(tags)})
+}
+
+func (g *Gateway) putObjectTagging(r *request) error {
+	var document s3metadata.Tagging
+	if err := r.readXML(&document); err != nil {
+		return err
+	}
+	tags, err := document.TagSet.ToTags()
+	if err != nil {
+		return err
+	}
+	return g.replaceTags(r, tags, http.StatusOK)
+}
+
+func (g *Gateway) deleteObjectTagging(r *request) error {
+	return g.replaceTags(r, nil, http.StatusNoContent)
+}
+
+func (g *Gateway) replaceTags(r *request, tags coset.Tags, status int) error {
+	info, err := g.client.PutTags(r.Context(), r.bucket, r.key, r.version, tags)
+	if err != nil {
+		return r.convertLookupError(err)
+	}
+	r.setVersionID(info)
+	r.writeStatus(status)
+	return nil
+}
+
+// getCopyTags applies x-amz-tagging-directive. The result is not nil.
+func (r *request) getCopyTags(source *copySource) (coset.Tags, error) {
+	switch r.Header.Get("X-Amz-Tagging-Directive") {
+	case "REPLACE":
+		return s3metadata.ParseTags(r.Header)
+	case "COPY", "":
+		tags, err := source.ReadTags(r.Context())
+		if tags == nil {
+			tags = coset.Tags{}
+		}
+		return tags, err
+	default:
+		return nil, s3error.InvalidArgument.Errorf("x-amz-tagging-directive must be COPY or REPLACE.")
+	}
+}
+
+// setTagCount omits the header for a range, so that a region query reads no further segment. Tags that cannot be read count as one:
+// the object stays readable, and a program that copies it still asks for them.
+func (r *request) setTagCount(object *coset.PinnedVersion) {
+	if object.GetInfo().TagsID == (coset.TagsID{}) || r.asksForRange() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), tagCountTimeout)
+	defer cancel()
+	tags, _ := object.ReadTags(ctx)
+	r.setHeader("x-amz-tagging-count", strconv.Itoa(max(1, len(tags))))
+}
