@@ -12,9 +12,8 @@ func (c *Client) CreateBucket(ctx context.Context, name string, options BucketOp
 	if err := catalog.ValidateBucketName(name); err != nil {
 		return err
 	}
-	return runCatalog(ctx, c, func(ctx context.Context, name string) error {
-		return c.cluster.Catalog.CreateBucket(ctx, name, options.WriteOnce)
-	}, name)
+	request := catalog.CreateBucketRequest{Name: name, IsWriteOnce: options.WriteOnce, HasLocks: options.HasLocks}
+	return runCatalog(ctx, c, c.cluster.Catalog.CreateBucketWithSettings, request)
 }
 
 // DeleteBucket deletes a bucket and aborts its unfinished uploads. It returns ErrNotEmpty if the bucket has
@@ -54,6 +53,7 @@ func newBucketInfo(bucket catalog.Bucket) BucketInfo {
 		Versioning: Versioning(bucket.Versioning), VersionExpiry: bucket.VersionExpiry, KeptCount: bucket.KeptCount, KeptSize: bucket.KeptBytes,
 		UploadExpiry: bucket.UploadExpiry, LifecycleDocument: bucket.LifecycleDocument,
 		PurgedKeyCount: bucket.PurgedKeyCount, HasUnpinnedRanges: bucket.HasUnpinnedRanges,
+		HasLocks: bucket.HasLocks, DefaultRetention: newDefaultRetention(bucket.DefaultRetention),
 	}
 }
 

@@ -22,6 +22,8 @@ type BucketSettings struct {
 	CORS *[]CORSRule
 	// HasUnpinnedRanges makes gateways serve every range, also one that may continue a read of another version.
 	HasUnpinnedRanges *bool
+	// DefaultRetention applies to the versions that are written from now on. Even a zero one needs versioning, and sets BucketInfo.HasLocks.
+	DefaultRetention *DefaultRetention
 }
 
 // CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
@@ -39,6 +41,9 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 	request := catalog.ConfigureBucketRequest{
 		Name: name, Versioning: (*catalog.Versioning)(settings.Versioning), VersionExpiry: settings.VersionExpiry,
 		UploadExpiry: settings.UploadExpiry, LifecycleDocument: settings.LifecycleDocument, HasUnpinnedRanges: settings.HasUnpinnedRanges,
+	}
+	if settings.DefaultRetention != nil {
+		request.DefaultRetention = new(settings.DefaultRetention.toCatalog())
 	}
 	if settings.CORS != nil {
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })

@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // DeleteResult is the result of one Deletion.
 type DeleteResult struct {
-	// Err is nil, ErrNotFound, ErrPrecondition, ErrPermission or, for a malformed key and for Deletion.MayEndMove, ErrInvalid.
+	// Err is nil, ErrNotFound, ErrPrecondition, ErrPermission, ErrLocked or, for a malformed key and for Deletion.MayEndMove, ErrInvalid.
 	Err error
 	// Info is the delete marker that was added, or what Deletion.Version selected. Otherwise it is zero.
 	Info ObjectInfo
@@ -47,7 +48,8 @@ func (c *Client) DeleteVersions(ctx context.Context, bucket string, deletions []
 			request.Targets = append(request.Targets, catalog.DeleteTarget{
 				Key: deletion.Key, IfMatch: toOptionalTag(deletion.IfMatch),
 				Version: toVersionSelector(deletion.Version), MarksAbsentKey: deletion.MarkAbsentKey, MayEndMove: deletion.MayEndMove,
-				IfTags: (*catalog.Tag)(deletion.IfTags),
+				IfTags:             (*catalog.Tag)(deletion.IfTags),
+				BypassesGovernance: deletion.BypassGovernance,
 			})
 		}
 		return DeleteResult{Err: err}
@@ -80,6 +82,9 @@ func newDeleteResult(bucket string, deletion Deletion, outcome catalog.DeleteRes
 		result.Err = errcode.New(errcode.Invalid,
 			"key %q was just copied onto itself, so this delete may end a move and remove the only copy; to delete the key, repeat the command", deletion.Key)
 	case catalog.DeleteDenied:
+		if locked := outcome.Version; locked != nil {
+			return DeleteResult{Err: objectlock.NewLockedError("its deletion", deletion.Key, locked.ID, locked.Lock)}
+		}
 		result.Err = errcode.New(errcode.Permission, "bucket %q is versioned; the deletion of a version needs its admin grant", bucket)
 	}
 	if outcome.Version != nil {

@@ -37,6 +37,8 @@ var (
 	ErrNotEmpty = errcode.ErrNotEmpty
 	// ErrWriteOnce means that a write-once bucket refuses to overwrite or delete the key.
 	ErrWriteOnce = errcode.ErrWriteOnce
+	// ErrLocked means that the Lock of a version forbids the change.
+	ErrLocked = errcode.ErrLocked
 	// ErrQuota means that the write would exceed the lab's quota.
 	ErrQuota = errcode.ErrQuota
 	// ErrNoSpace means that too many servers are full.

@@ -44,6 +44,8 @@ type PurgeRecord struct {
 	Holders map[string][]string
 	// HolderVersions is like Holders, for keys that also have other contents, which a purge of them would erase.
 	HolderVersions map[string][]HolderVersion
+	// LockedVersions have not been removed. Only the admin grant reads them, and each is purged when its lock ends.
+	LockedVersions []LockedVersion
 	// ServerCount counts the servers of the cluster, all of which are asked.
 	ServerCount int
 	// UnconfirmedServers holds, by server name, the reason why it has not confirmed.
@@ -62,6 +64,13 @@ type PurgeRecord struct {
 type HolderVersion struct {
 	Key     string
 	Version VersionID
+}
+
+// LockedVersion is a version that a purge has left withdrawn.
+type LockedVersion struct {
+	Key     string
+	Version VersionID
+	Lock    Lock
 }
 
 // RetiredDisk is a disk that has left the cluster. Of one that left under an earlier release, only the ID is known.
@@ -88,6 +97,7 @@ type purge struct {
 // It returns ErrNotFound if there was nothing to remove or to confirm. If a server has not confirmed within the timeout, it
 // returns the record and ErrUnavailable. That server erases its shares when it returns, and a repeated Purge confirms it.
 // While another key shares the bytes, it returns the record and ErrPrecondition; purge the record's Holders, delete its HolderVersions, and repeat it.
+// It returns the record and ErrLocked if the record has LockedVersions.
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
 	p.record.SegmentCounts, p.record.UnconfirmedServers = map[string]int{}, map[string]string{}
@@ -121,6 +131,11 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 			outcome, len(names), record.ServerCount, subject, strings.Join(names, " "), names[0], record.UnconfirmedServers[names[0]])
 	}
 	switch {
+	case len(record.LockedVersions) > 0:
+		first := record.LockedVersions[0]
+		return *record, errcode.New(errcode.Locked, "%d versions are not purged, because they are locked, the first being version %s of key %q (%s); "+
+			"only the admin grant can read them now, and each is purged when its lock ends; repeat the purge then to confirm the erasure",
+			len(record.LockedVersions), first.Version, first.Key, first.Lock)
 	case len(record.Holders) > 0:
 		return *record, newSharedError(record.Holders)
 	case len(record.HolderVersions) > 0:
@@ -225,6 +240,9 @@ func (c *Client) refreshMap(ctx context.Context) (*topology.Map, error) {
 
 // removeRecords repeats a pass of several steps until it finds nothing, because other clients can move a version behind its cursor.
 func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest) error {
+	// locked and shared describe the present pass.
+	var locked []LockedVersion
+	var shared []catalog.SharedSegment
 	for stepCount, removedCount := 1, 0; ; stepCount++ {
 		response, err := callCatalog(ctx, p.Client, p.cluster.Catalog.Purge, request)
 		if err != nil {
@@ -234,12 +252,19 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 		p.record.VersionCount += response.VersionCount
 		p.record.DeleteMarkerCount += response.DeleteMarkerCount
 		p.record.UploadCount += response.UploadCount
-		removedCount += response.VersionCount + response.DeleteMarkerCount + response.UploadCount
+		removedCount += response.VersionCount + response.DeleteMarkerCount + response.UploadCount + response.WithdrawnCount
+		for _, version := range response.Locked {
+			p.versions.Remove(request.Bucket, version.Key)
+			locked = append(locked, LockedVersion{version.Key, version.Version, newLock(version.Lock)})
+		}
+		shared = append(shared, response.Shared...)
 		if request.Cursor = response.NextCursor; request.Cursor == nil {
 			if stepCount == 1 || removedCount == 0 {
+				p.record.LockedVersions = append(p.record.LockedVersions, locked...)
+				p.recordHolders(shared)
 				return nil
 			}
-			stepCount, removedCount = 0, 0
+			stepCount, removedCount, locked, shared = 0, 0, nil, nil
 		}
 	}
 }

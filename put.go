@@ -57,7 +57,7 @@ func (c Conditions) toCatalog() catalog.Condition {
 	return catalog.Condition{
 		IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0,
 		IgnoresPurgesUntil: max(0, clampTimestamp(c.IgnoresPurgesUntil)),
-		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession, SourceTags: c.sourceTags,
+		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession, SourceTags: c.sourceTags, Lock: c.Lock.toCatalog(),
 	}
 }
 

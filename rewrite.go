@@ -6,10 +6,12 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -30,7 +32,7 @@ type RewriteOptions struct {
 // The old shares are erased after the cluster's retention, unless a copy uses them, so an earlier backup of the catalog no longer covers the file.
 //
 // It needs the read and write grants, and in a write-once or versioned bucket the admin grant, because the old version
-// is not kept. It returns ErrPrecondition or ErrNotFound if the version is destroyed meanwhile. It returns ErrUnavailable while
+// is not kept. It returns ErrLocked for a locked version, and ErrPrecondition or ErrNotFound if it is destroyed meanwhile. It returns ErrUnavailable while
 // the cluster can only write at a lower dimension, or too few servers are up to verify a version without signatures.
 func (c *Client) Rewrite(ctx context.Context, bucket, key string, options RewriteOptions) (info ObjectInfo, isRewritten bool, err error) {
 	object, err := c.OpenVersion(ctx, bucket, key, LookupOptions{Version: options.Version, MetadataOnly: options.ReducedOnly})
@@ -52,6 +54,10 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 			return ObjectInfo{}, false, err
 		}
 		defer object.Close()
+	}
+	// The catalog's clock decides. This one only saves the transfer.
+	if lock := object.record.Lock; lock.IsActive(objectlock.NewTime(time.Now())) {
+		return ObjectInfo{}, false, objectlock.NewLockedError("a rewrite", key, object.record.ID, lock)
 	}
 	if err := c.checkRewritable(ctx, bucket, key); err != nil {
 		return ObjectInfo{}, false, err

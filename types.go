@@ -60,6 +60,8 @@ type ObjectInfo struct {
 	HasAmbiguousDate bool
 	// TagsID changes with the version's tags.
 	TagsID TagsID
+	// Lock may have ended.
+	Lock Lock
 
 	// The fields below date from when the version last became current. They are zero for a version that release 0.4.0 or earlier stored.
 
@@ -91,12 +93,17 @@ type BucketInfo struct {
 	PurgedKeyCount int64
 	// HasUnpinnedRanges is that of BucketSettings.
 	HasUnpinnedRanges bool
+	// HasLocks is set for good by the first lock or default retention. Versioning can then not be suspended.
+	HasLocks         bool
+	DefaultRetention DefaultRetention
 }
 
 // BucketOptions configures a new bucket.
 type BucketOptions struct {
 	// WriteOnce makes the bucket refuse to overwrite an existing key.
 	WriteOnce bool
+	// HasLocks is that of BucketInfo, and enables versioning.
+	HasLocks bool
 }
 
 // Conditions makes a write depend on the current version of its key. They are
@@ -117,6 +124,8 @@ type Conditions struct {
 	KeepsContents bool
 	// WriterSession is a random number that identifies the writing process in ObjectInfo, or 0. The catalog sees it.
 	WriterSession uint64
+	// Lock is that of the new version. It needs what SetLock needs. Its Retention, unless zero, replaces the bucket's default.
+	Lock Lock
 
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
@@ -204,6 +213,8 @@ type Deletion struct {
 	MayEndMove bool
 	// IfTags, unless nil, requires that it is the TagsID of the current version. It has no effect with Version.
 	IfTags *TagsID
+	// BypassGovernance destroys Version despite a retention in GovernanceMode.
+	BypassGovernance bool
 }
 
 // Upload identifies a multipart upload. Any client with the read and write grants can continue it; see CreateUpload.

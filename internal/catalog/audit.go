@@ -53,6 +53,8 @@ const (
 	AuditRevokeGrant         AuditAction = "revoke-grant"
 	AuditSetTags             AuditAction = "set-tags"
 	AuditExpire              AuditAction = "expire"
+	AuditSetLock             AuditAction = "set-lock"
+	AuditWithdraw            AuditAction = "withdraw"
 	// AuditAdminister is only the detail of a denial: an action or a query for the cluster's administrators or servers.
 	AuditAdminister AuditAction = "administer"
 )
@@ -64,7 +66,7 @@ var AuditActions = []AuditAction{
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
 	AuditChangeHolder, AuditSetTags, AuditExpire,
-	AuditCreateGrant, AuditRevokeGrant,
+	AuditCreateGrant, AuditRevokeGrant, AuditSetLock, AuditWithdraw,
 }
 
 // AuditRecord is one entry of the audit log.
@@ -139,6 +141,8 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditUndelete, m.Undelete.Bucket, m.Undelete.Key}
 	case m.Purge != nil:
 		return Access{AuditPurge, m.Purge.Bucket, m.Purge.Key}
+	case m.SetLock != nil:
+		return Access{AuditSetLock, m.SetLock.Bucket, m.SetLock.Key}
 	case m.ConfirmErasure != nil:
 		return Access{Action: AuditConfirmErasure, Bucket: m.ConfirmErasure.Bucket}
 	case m.CreateBucket != nil:

@@ -23,6 +23,11 @@ func requireBucketAdministrator(peer *identity.Peer, bucket string) error {
 // Authorize returns errcode.ErrPermission unless peer may request the mutation, which must have
 // passed Validate. The state machine also checks what depends on the map or the bucket's settings.
 func (m *Mutation) Authorize(peer *identity.Peer) error {
+	if m.SetsLocks() {
+		if err := requireBucketAdministrator(peer, m.DescribeAccess().Bucket); err != nil {
+			return err
+		}
+	}
 	written := m.GetWrittenSegment()
 	if m.ExtendUpload != nil {
 		written = &m.ExtendUpload.Extent
@@ -46,7 +51,7 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return requireWriter(peer, m.DescribeAccess().Bucket)
 	case m.AddNames != nil:
 		return RequireCopier(peer, m.AddNames.Bucket)
-	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil:
+	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil, m.SetLock != nil:
 		return requireBucketAdministrator(peer, m.DescribeAccess().Bucket)
 	case m.ExtendRetention != nil:
 		bucket := m.ExtendRetention.Head.Descriptor.Bucket

@@ -2,7 +2,10 @@ package catalog
 
 import (
 	"context"
+	"encoding/binary"
 	"strings"
+
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // CallID is drawn by a client for each query, so that the audit log has one record of it however many voters answer. It follows the
@@ -79,4 +82,16 @@ func FormatCaller(lab, person string) string {
 func (r *AuditRecord) SplitCaller() (lab, person string) {
 	lab, person, _ = strings.Cut(r.Caller, personSeparator)
 	return lab, person
+}
+
+// The body of a request names the caller's lineage, so that a server answers only from that catalog or a later one. It holds the
+// catalog ID and the index in 8 bytes each. It is empty until the first recovery or restore, because no catalog precedes that lineage.
+const requestLineageSize = 16
+
+// DecodeRequestLineage returns the lineage in the body of a request, without its voters, or nil.
+func DecodeRequestLineage(body []byte) *topology.Lineage {
+	if len(body) != requestLineageSize {
+		return nil
+	}
+	return &topology.Lineage{CatalogID: binary.LittleEndian.Uint64(body), Index: binary.LittleEndian.Uint64(body[requestLineageSize/2:])}
 }

@@ -83,6 +83,8 @@ type Mutation struct {
 
 	// SetTags needs format 5.
 	SetTags *SetTagsRequest `cbor:"120,keyasint,omitempty"`
+	// SetLock needs format 5.
+	SetLock *SetLockRequest `cbor:"110,keyasint,omitempty"`
 
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`
@@ -144,6 +146,8 @@ func (m *Mutation) GetResultReference() *ResultReference {
 type CreateBucketRequest struct {
 	Name        string
 	IsWriteOnce bool
+	// HasLocks also enables versioning. It needs format 5.
+	HasLocks bool `cbor:",omitempty"`
 }
 
 // BucketReference names a bucket.

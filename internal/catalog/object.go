@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -70,6 +71,8 @@ type VersionSummary struct {
 	HasAmbiguousDate bool `cbor:"21,keyasint,omitempty"`
 	// TagsID is zero for a version without tags, and for an alias. A lookup has it only with WithSources.
 	TagsID Tag `cbor:"121,keyasint,omitzero"`
+	// Lock is in the answer to a lookup only with WithKeyHistory.
+	Lock objectlock.Lock `cbor:"110,keyasint,omitzero"`
 	KeyHistory
 }
 
@@ -94,6 +97,7 @@ func (v *Version) GetSelectedSummary() VersionSummary {
 		return v.VersionSummary
 	}
 	summary := *v.Alias
+	summary.Lock = v.Lock
 	summary.Size, summary.PartCount = v.Size, v.PartCount // A reader authenticates these.
 	summary.TagsID = v.TagsID
 	return summary
@@ -119,6 +123,8 @@ type Condition struct {
 	WriterSession uint64 `cbor:",omitempty"`
 	// SourceTags must be the tags ID of the version that a rewrite or a move replaces, so that neither loses a change of the tags.
 	SourceTags Tag `cbor:",omitzero"`
+	// Lock is that of the new version. It needs format 5, versioning and the admin grant.
+	Lock objectlock.Lock `cbor:",omitzero"`
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.
@@ -149,6 +155,8 @@ type DeleteTarget struct {
 	MayEndMove bool `cbor:",omitempty"`
 	// IfTags, if set, must be the tags ID of the current version. It has no effect with Version, or before format 5.
 	IfTags *Tag `cbor:",omitempty"`
+	// BypassesGovernance destroys Version despite a retention in governance mode.
+	BypassesGovernance bool `cbor:",omitempty"`
 }
 
 // DeleteRequest deletes up to MaxDeleteCount keys of one bucket.
@@ -165,7 +173,8 @@ const (
 	DeleteSucceeded DeleteOutcome = iota
 	DeleteKeyNotFound
 	DeletePreconditionFailed
-	// DeleteDenied means that the destruction of a version needs the bucket's admin grant.
+	// DeleteDenied means that the destruction of a version needs the bucket's admin grant or, with a DeleteResult.Version, that this
+	// is locked. A client of release 0.4.0 would take a new outcome for a success.
 	DeleteDenied
 	// DeleteWouldEndMove is the refusal of DeleteTarget.MayEndMove.
 	DeleteWouldEndMove
@@ -227,6 +236,9 @@ type Bucket struct {
 	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
 	// HasUnpinnedRanges tells gateways to serve each S3 request as a read of its own. It needs format 5.
 	HasUnpinnedRanges bool `cbor:"15,keyasint,omitempty"`
+	// HasLocks is set for good by the first lock or DefaultRetention. Versioning then stays enabled.
+	HasLocks         bool                        `cbor:"110,keyasint,omitempty"`
+	DefaultRetention objectlock.DefaultRetention `cbor:"111,keyasint,omitzero"`
 }
 
 // VersionDigest is the hash of a Version with the segment records that a lookup has selected.

@@ -40,5 +40,5 @@ type ChangeLimits struct {
 // AcceptsChangeLimits reports whether the catalog evaluates Limits for this kind of mutation. The others replace nothing that is readable.
 func (m *Mutation) AcceptsChangeLimits() bool {
 	return m.Commit != nil || m.CompleteUpload != nil || m.Delete != nil || m.CreateBucket != nil || m.DeleteBucket != nil || m.ConfigureBucket != nil ||
-		m.SetTags != nil
+		m.SetTags != nil || m.SetLock != nil
 }

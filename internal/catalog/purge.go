@@ -17,6 +17,8 @@ type PurgeRequest struct {
 	Key      string
 	IsPrefix bool
 	Cursor   []byte
+	// AcceptsLocks is always set. Without it, a step that meets a lock has the same effects, but returns an error.
+	AcceptsLocks bool `cbor:",omitempty"`
 }
 
 // Validate returns errcode.ErrInvalid unless the request is within the limits.
@@ -38,6 +40,10 @@ func (r *PurgeRequest) Authorize(peer *identity.Peer) error {
 type PurgeResponse struct {
 	VersionCount, DeleteMarkerCount, UploadCount int
 	NextCursor                                   []byte
+	// Locked holds the versions that the step has left withdrawn, of which WithdrawnCount were not before. Shared holds their readable copies.
+	Locked         []LockedVersion `cbor:",omitempty"`
+	WithdrawnCount int             `cbor:",omitempty"`
+	Shared         []SharedSegment `cbor:",omitempty"`
 }
 
 // PurgedSegment is a segment of a purged key. The zero ID stands for its versions that had died before the purge.

@@ -17,7 +17,7 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	if count := m.CountOperations(); count != 1 {
 		return newInvalidError("a mutation has %d operations that this release knows; expected 1", count)
 	}
-	if err := cmp.Or(m.checkScopes(), m.validateTags(config)); err != nil {
+	if err := cmp.Or(m.checkScopes(), m.validateTags(config), m.validateWrittenLock()); err != nil {
 		return err
 	}
 	if written := m.GetWrittenSegment(); written != nil && written.Record.Descriptor.IsCopy != (m.Commit != nil && m.Commit.Original != nil) {
@@ -54,6 +54,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return cmp.Or(ValidateBucketName(m.Undelete.Bucket), ValidateKey(m.Undelete.Key))
 	case m.Purge != nil:
 		return m.Purge.Validate()
+	case m.SetLock != nil:
+		return m.SetLock.validate()
 	case m.ConfirmErasure != nil:
 		return m.ConfirmErasure.validate()
 	case m.CreateGrant != nil:

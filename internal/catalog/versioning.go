@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -68,6 +69,8 @@ type ConfigureBucketRequest struct {
 	// CORS replaces the bucket's rules.
 	CORS              *CORSConfiguration `cbor:",omitempty"`
 	HasUnpinnedRanges *bool              `cbor:",omitempty"`
+	// DefaultRetention, which may be zero, also sets Bucket.HasLocks. It needs format 5.
+	DefaultRetention *objectlock.DefaultRetention `cbor:",omitempty"`
 }
 
 func (r *ConfigureBucketRequest) validate() error {
@@ -80,6 +83,9 @@ func (r *ConfigureBucketRequest) validate() error {
 	}
 	if r.VersionExpiry != nil {
 		errs = append(errs, checkRange("version expiry", *r.VersionExpiry, 0, MaxVersionExpiry))
+	}
+	if r.DefaultRetention != nil {
+		errs = append(errs, r.DefaultRetention.Validate())
 	}
 	if r.CORS != nil {
 		errs = append(errs, r.CORS.validate())

@@ -40,6 +40,8 @@ func newRootCommand() *cobra.Command {
 		object.NewRemoveCommand(flags),
 		object.NewRewriteCommand(flags),
 		object.NewUndeleteCommand(flags),
+		object.NewRetentionCommand(flags),
+		object.NewLegalHoldCommand(flags),
 		object.NewBucketCommand(flags),
 		tagging.NewTagCommand(flags),
 		sharing.NewGrantCommand(flags),

@@ -35,6 +35,7 @@ const (
 	NotLeader
 	VersionExpired
 	Late
+	Locked
 )
 
 // Sentinels for errors.Is. Each matches every error of its code.
@@ -60,6 +61,7 @@ var (
 	ErrWriteOnce      = New(WriteOnce, "bucket is write-once")
 	ErrNotLeader      = New(NotLeader, "not the catalog leader")
 	ErrLate           = New(Late, "the request is older than a change that it would undo")
+	ErrLocked         = New(Locked, "the version is locked")
 	// ErrVersionExpired describes errors that also match ErrUnavailable, because opening the key again may succeed.
 	ErrVersionExpired = New(VersionExpired, "the version was overwritten or deleted, and its retention has ended")
 )
@@ -69,7 +71,7 @@ var codeNames = [...]string{
 	Unavailable: "unavailable", Overloaded: "overloaded", Permission: "permission", Invalid: "invalid", Precondition: "precondition",
 	Exists: "exists", NotEmpty: "not_empty", Quota: "quota", NoSpace: "no_space", Corrupt: "corrupt", Stale: "stale",
 	OutcomeUnknown: "outcome_unknown", Config: "config", InvalidPart: "invalid_part", WriteOnce: "write_once", NotLeader: "not_leader",
-	VersionExpired: "version_expired", Late: "late",
+	VersionExpired: "version_expired", Late: "late", Locked: "locked",
 }
 
 // String returns the name of the category in logs, or its number if this release does not know it.

@@ -90,7 +90,7 @@ func (t *TreeTransfer) printNotice(format string, arguments ...any) {
 
 func concernsOneFile(err error) bool {
 	for _, target := range []error{
-		coset.ErrInvalid, coset.ErrNotFound, coset.ErrVersionExpired, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrWriteOnce,
+		coset.ErrInvalid, coset.ErrNotFound, coset.ErrVersionExpired, coset.ErrCorrupt, coset.ErrPrecondition, coset.ErrLocked, coset.ErrWriteOnce,
 		coset.ErrUploadNotFound, coset.ErrInvalidPart,
 	} {
 		if errors.Is(err, target) {

@@ -31,6 +31,9 @@ func (g *Gateway) getObjectAttributes(r *request) error {
 		return r.convertLookupError(err)
 	}
 	defer object.Close()
+	if err := r.checkNotWithdrawn(object.GetInfo()); err != nil {
+		return err
+	}
 	metadata, err := object.ReadMetadata(r.Context())
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3lock"
 	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
@@ -70,12 +71,13 @@ func (g *Gateway) createBucket(r *request) error {
 		}
 	}
 	options := coset.BucketOptions{WriteOnce: strings.EqualFold(r.Header.Get(writeOnceHeader), "true")}
+	options.HasLocks = strings.EqualFold(r.Header.Get(s3lock.BucketHeader), "true")
 	existing, err := g.client.StatBucket(r.Context(), r.bucket)
 	if errors.Is(err, coset.ErrBucketNotFound) {
 		if err := r.pair.RequireAction(auth.Admin, r.bucket, ""); err != nil {
 			return err
 		}
-		existing.WriteOnce = options.WriteOnce
+		existing.WriteOnce, existing.HasLocks = options.WriteOnce, options.HasLocks
 		if err = g.client.CreateBucket(r.Context(), r.bucket, options); errors.Is(err, coset.ErrExists) {
 			existing, err = g.client.StatBucket(r.Context(), r.bucket)
 		}
@@ -85,6 +87,9 @@ func (g *Gateway) createBucket(r *request) error {
 	}
 	if options.WriteOnce && !existing.WriteOnce {
 		return s3error.BucketAlreadyExists.Errorf("The bucket exists and is not write-once.")
+	}
+	if options.HasLocks && !existing.HasLocks {
+		return s3error.BucketAlreadyExists.Errorf("The bucket exists and has no Object Lock configuration.")
 	}
 	r.setHeader("Location", "/"+r.bucket)
 	r.writeStatus(http.StatusOK)

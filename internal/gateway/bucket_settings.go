@@ -55,7 +55,7 @@ func (g *Gateway) putBucketVersioning(r *request) error {
 	}
 	for versioning, status := range versioningStatuses {
 		if status == document.Status {
-			return g.configureBucket(r, coset.BucketSettings{Versioning: &versioning})
+			return convertBucketStateError(g.configureBucket(r, coset.BucketSettings{Versioning: &versioning}))
 		}
 	}
 	return s3error.MalformedXML.Errorf("Status must be Enabled or Suspended.")

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
 	"github.com/tinmoor/coset/internal/gateway/s3metadata"
@@ -91,11 +92,16 @@ func (g *Gateway) resolveWriteConditions(r *request, replacedVersion coset.Versi
 	}
 }
 
-// resolveCompletionConditions is resolveWriteConditions that also applies the conditions of the upload's creation.
+// resolveCompletionConditions is resolveWriteConditions that also applies the conditions of the upload's creation, and sets r.lock.
 func (g *Gateway) resolveCompletionConditions(r *request, upload coset.Upload, replacedVersion coset.VersionID) (writeConditions, error) {
 	settings, err := g.readUploadSettings(r.Context(), upload)
 	if err != nil {
 		return writeConditions{}, err
+	}
+	if r.lock = settings.lock; r.lock != (coset.Lock{}) {
+		if err := r.pair.RequireAction(auth.Admin, r.bucket, r.key); err != nil {
+			return writeConditions{}, err
+		}
 	}
 	conditions, err := g.resolveWriteConditions(r, replacedVersion)
 	if err != nil || settings.conditions == (etagConditions{}) || settings.conditions == r.getETagConditions() {

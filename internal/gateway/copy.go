@@ -77,6 +77,10 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 	} else if err != nil {
 		return nil, err
 	}
+	if err := r.checkNotWithdrawn(source.GetInfo()); err != nil {
+		_ = source.Close()
+		return nil, err
+	}
 	if source.GetInfo().Versioned {
 		r.setHeader("x-amz-copy-source-version-id", s3id.FormatVersionID(source.GetInfo()))
 	}

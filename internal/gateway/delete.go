@@ -4,6 +4,8 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
+	"regexp"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3lock"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
@@ -171,6 +175,7 @@ func (r *request) authorizeDeletion(target deleteTarget, getBucket func() (coset
 func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket func() (coset.BucketInfo, error)) (coset.Deletion, error) {
 	version, err := r.authorizeDeletion(target, getBucket)
 	deletion := coset.Deletion{Key: target.Key, Version: version, MarkAbsentKey: target.ETag == "", MayEndMove: r.mayBeMoving()}
+	deletion.BypassGovernance = s3lock.BypassesGovernance(r.Header)
 	if err != nil || (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
 		return deletion, err
 	}
@@ -197,4 +202,31 @@ func matchesTime(text string, value time.Time) bool {
 		parsed, err = time.Parse(time.RFC3339, text)
 	}
 	return err == nil && parsed.Unix() == value.Unix()
+}
+
+// A tool moves a key onto itself with a copy and a delete. Those equal an update of the metadata and a deliberate delete, as a mount
+// sends them, so only the User-Agent tells them apart. The catalog marks such a tool's copy, and refuses its next delete at any gateway.
+
+const awsProgram = "aws-cli"
+
+// movingPrograms have a move command that does not compare source and destination. s5cmd sends the name of the AWS SDK for Go 1.
+var movingPrograms = []string{"aws-sdk-go"}
+
+var awsCommandPattern = regexp.MustCompile(`command[/#](\S+)`)
+
+// mayBeMoving reports whether r may belong to a move of a key onto itself. Some versions of the AWS CLI name their command.
+func (r *request) mayBeMoving() bool {
+	if r.getProgram() == awsProgram {
+		match := awsCommandPattern.FindStringSubmatch(r.UserAgent())
+		return match == nil || match[1] == "s3.mv"
+	}
+	return slices.Contains(movingPrograms, r.getProgram()) || r.isFromS3cmd()
+}
+
+// checkMoveKeepsMetadata refuses a copy of a key onto itself that may belong to a move, if it would remove all metadata.
+func (r *request) checkMoveKeepsMetadata(metadata, sourceMetadata coset.Metadata) error {
+	if r.mayBeMoving() && len(s3metadata.SelectVisible(metadata)) == 0 && len(s3metadata.SelectVisible(sourceMetadata)) > 0 {
+		return s3error.InvalidRequest.Errorf("This copy of an object onto itself may be part of a move, and would remove all its metadata. Set some metadata.")
+	}
+	return nil
 }

@@ -34,6 +34,7 @@ var errorCodes = []struct {
 	{coset.ErrNotFound, s3error.NoSuchKey},
 	{coset.ErrPermission, s3error.AccessDenied},
 	{coset.ErrWriteOnce, s3error.AccessDenied},
+	{coset.ErrLocked, s3error.AccessDenied},
 	{coset.ErrPrecondition, s3error.PreconditionFailed},
 	{coset.ErrExists, s3error.BucketAlreadyExists},
 	{coset.ErrNotEmpty, s3error.BucketNotEmpty},

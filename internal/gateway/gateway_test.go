@@ -70,7 +70,7 @@ func TestGateway(t *testing.T) {
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
 		"people": func(f *fixture) { checkPeople(f, cluster) }, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
 		"tagging": checkTagging, "write-once-tagging": checkTaggingInWriteOnceBucket,
-		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS,
+		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS, "locks": checkLocks,
 		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster) },
 	} {
 		t.Run(name, func(t *testing.T) { run(newFixture(t, templates, name)) })

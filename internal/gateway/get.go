@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/readpin"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3lock"
 	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 	"github.com/tinmoor/coset/internal/httpserver"
 )
@@ -48,6 +49,9 @@ func (g *Gateway) getObject(r *request) error {
 	}
 	defer object.Close()
 	info := object.GetInfo()
+	if err := r.checkNotWithdrawn(info); err != nil {
+		return err
+	}
 	status, err := g.evaluateLookupConditions(r, "", info, r.version)
 	if err != nil {
 		return err
@@ -236,6 +240,7 @@ func (r *request) writeObjectStatus(info coset.ObjectInfo, selected selection) {
 		r.writer.Header().Del("Last-Modified")
 	}
 	r.setEncryptionHint()
+	s3lock.FormatHeaders(info.Lock, r.setHeader)
 	r.setHeader("Accept-Ranges", "bytes")
 	r.setHeader("Content-Length", strconv.FormatInt(selected.Length, 10))
 	if selected.part != nil {

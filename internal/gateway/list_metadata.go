@@ -55,6 +55,9 @@ func (g *Gateway) addListedMetadata(r *request, page *listing, entries []*object
 				return err
 			}
 			defer object.Close()
+			if err := r.checkNotWithdrawn(object.GetInfo()); err != nil {
+				return err
+			}
 			metadata, err := object.ReadMetadata(ctx)
 			if err != nil {
 				return err

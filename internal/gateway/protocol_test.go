@@ -39,7 +39,7 @@ func checkRefusedWrites(f *fixture) {
 			f.requireError(test[0], "PUT", "key", generateBytes(1, size), append(test[1:], "Expect", "100-continue")...)
 		}
 	}
-	for _, query := range []string{"acl", "torrent", "retention", "unknown", "partNumber=1"} {
+	for _, query := range []string{"acl", "torrent", "restore", "unknown", "partNumber=1"} {
 		f.requireError("NotImplemented", "PUT", "key?"+query, []byte("replacement"))
 	}
 	f.requireError("NotImplemented", "DELETE", "key?acl", nil)

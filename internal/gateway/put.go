@@ -15,6 +15,9 @@ import (
 const earlyCheckSize = 1 << 20
 
 func (g *Gateway) putObject(r *request) error {
+	if err := g.parseWrittenLock(r); err != nil {
+		return err
+	}
 	if r.hasCopySource() {
 		return g.copyObject(r)
 	}
@@ -51,6 +54,7 @@ func (g *Gateway) resolveObjectConditions(r *request, replacedVersion coset.Vers
 	conditions, err := g.resolveWriteConditions(r, replacedVersion)
 	conditions.MayStartMove = replacedVersion != coset.VersionID{} && r.mayBeMoving()
 	r.addKeyHistory(&conditions.Conditions, replacedVersion)
+	conditions.Lock = r.lock
 	return conditions, err
 }
 
@@ -94,7 +98,11 @@ func (g *Gateway) storeObject(
 		if _, err := io.Copy(io.Discard, input); err != nil {
 			return info, err
 		}
-		return g.findRepeatedWrite(r, digest, metadata, tags)
+		if info, err = g.findRepeatedWrite(r, digest, metadata, tags); err == nil &&
+			(r.lock.Mode != 0 && r.lock.Retention != info.Lock.Retention || r.lock.HasLegalHold && !info.Lock.HasLegalHold) {
+			err = errWriteOnce
+		}
+		return info, err
 	}
 	if err == nil && mayBeWriteOnce {
 		g.caches.recentWrites.add(r.getRecentWriteKey(digest), recentWrite{info, metadata, tags})

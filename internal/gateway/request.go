@@ -58,6 +58,8 @@ type request struct {
 	person string
 	// session is zero without a token.
 	session auth.Session
+	// lock is what the headers of a write ask for.
+	lock coset.Lock
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
 	deletedKeys []string
 }
@@ -67,8 +69,6 @@ var unsupportedHeaders = map[string][]string{
 	"X-Amz-Acl":                        {"private", "bucket-owner-full-control", "bucket-owner-read"},
 	"X-Amz-Grant-":                     nil,
 	"X-Amz-Storage-Class":              {"STANDARD"},
-	"X-Amz-Object-Lock-":               {"OFF"},
-	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
 	"X-Amz-Server-Side-Encryption-Cus": nil,
 	"X-Amz-Server-Side-Encryption-Aws": nil,
 	"X-Amz-Copy-Source-Server-Side-":   nil,

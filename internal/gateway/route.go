@@ -51,6 +51,10 @@ var routes = []route{
 	{"GetObjectTagging", auth.Read, http.MethodGet, objectResource, "tagging", versionParameters, (*Gateway).getObjectTagging},
 	{"PutObjectTagging", auth.Write, http.MethodPut, objectResource, "tagging", versionParameters, (*Gateway).putObjectTagging},
 	{"DeleteObjectTagging", auth.Write, http.MethodDelete, objectResource, "tagging", versionParameters, (*Gateway).deleteObjectTagging},
+	{"GetObjectRetention", auth.Read, http.MethodGet, objectResource, "retention", versionParameters, (*Gateway).getLock},
+	{"PutObjectRetention", auth.Admin, http.MethodPut, objectResource, "retention", versionParameters, (*Gateway).putObjectRetention},
+	{"GetObjectLegalHold", auth.Read, http.MethodGet, objectResource, "legal-hold", versionParameters, (*Gateway).getLock},
+	{"PutObjectLegalHold", auth.Admin, http.MethodPut, objectResource, "legal-hold", versionParameters, (*Gateway).putObjectLegalHold},
 	{"GetObjectAcl", auth.Read, http.MethodGet, objectResource, "acl", versionParameters, serveConstant("AccessControlPolicy", privatePolicy)},
 
 	{"CreateMultipartUpload", auth.Write, http.MethodPost, objectResource, "uploads", nil, (*Gateway).createUpload},
@@ -79,6 +83,8 @@ var routes = []route{
 	{"GetBucketCors", auth.Any, http.MethodGet, bucketResource, "cors", nil, (*Gateway).getBucketCORS},
 	{"PutBucketCors", auth.Admin, http.MethodPut, bucketResource, "cors", nil, (*Gateway).putBucketCORS},
 	{"DeleteBucketCors", auth.Admin, http.MethodDelete, bucketResource, "cors", nil, (*Gateway).deleteBucketCORS},
+	{"GetObjectLockConfiguration", auth.Any, http.MethodGet, bucketResource, "object-lock", nil, (*Gateway).getObjectLockConfiguration},
+	{"PutObjectLockConfiguration", auth.Admin, http.MethodPut, bucketResource, "object-lock", nil, (*Gateway).putObjectLockConfiguration},
 	{"GetBucketAcl", auth.Any, http.MethodGet, bucketResource, "acl", nil, serveConstant("AccessControlPolicy", privatePolicy)},
 }
 

@@ -19,6 +19,9 @@ func (g *Gateway) getObjectTagging(r *request) error {
 	if err != nil {
 		return r.convertLookupError(err)
 	}
+	if err := r.checkNotWithdrawn(info); err != nil {
+		return err
+	}
 	r.setVersionID(info)
 	return r.writeResult("Tagging", s3metadata.Tagging{TagSet: s3metadata.NewTagSet(tags)})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/checksum"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
+	"github.com/tinmoor/coset/internal/gateway/s3lock"
 	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
@@ -54,6 +55,7 @@ func parseUploadChecksum(algorithmName, checksumType string) (uploadChecksum, er
 type uploadSettings struct {
 	checksum   uploadChecksum
 	conditions etagConditions
+	lock       coset.Lock
 }
 
 func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (uploadSettings, error) {
@@ -63,6 +65,9 @@ func (g *Gateway) readUploadSettings(ctx context.Context, upload coset.Upload) (
 			return settings, err
 		}
 		settings.conditions = etagConditions{metadata[uploadIfMatchName], metadata[uploadIfNoneMatchName]}
+		if settings.lock, err = s3lock.ParseUploadMetadata(metadata); err != nil {
+			return settings, err
+		}
 		settings.checksum, err = parseUploadChecksum(metadata[checksumAlgorithmName], metadata[checksumTypeName])
 		return settings, err
 	})
@@ -132,7 +137,11 @@ func (g *Gateway) createUpload(r *request) error {
 	if _, err := g.evaluateWriteHeaders(r, conditions); err != nil {
 		return err
 	}
+	if err := g.parseWrittenLock(r); err != nil {
+		return err
+	}
 	conditions.addToMetadata(metadata)
+	s3lock.AddToUploadMetadata(r.lock, metadata)
 	tags, err := s3metadata.ParseTags(r.Header)
 	if err != nil {
 		return err
@@ -141,7 +150,7 @@ func (g *Gateway) createUpload(r *request) error {
 	if err != nil {
 		return err
 	}
-	g.caches.uploads.add(upload, uploadSettings{settings, conditions})
+	g.caches.uploads.add(upload, uploadSettings{settings, conditions, r.lock})
 	r.setEncryptionHint()
 	return r.writeResult("InitiateMultipartUploadResult", formatUploadName(upload))
 }

@@ -107,6 +107,7 @@ func (g *Gateway) completeUpload(r *request) (err error) {
 		return err
 	}
 	conditions.MayStartMove = copied.getReplacedVersion() != coset.VersionID{} && r.mayBeMoving()
+	conditions.Lock = r.lock
 	options := coset.CompleteOptions{
 		Conditions: conditions.Conditions, MinPartSize: g.options.MinPartSize, Metadata: metadata, RecordWriteDuration: true,
 	}

@@ -91,6 +91,9 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 		return coset.ObjectInfo{}, err
 	}
 	defer object.Close()
+	if err := r.checkNotWithdrawn(object.GetInfo()); err != nil {
+		return coset.ObjectInfo{}, err
+	}
 	storedMetadata, err := object.ReadMetadata(r.Context())
 	if err != nil {
 		return coset.ObjectInfo{}, err

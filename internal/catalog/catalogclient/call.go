@@ -327,7 +327,7 @@ func (c *call[Request, Value]) waitForPendingAttempts() {
 // isRefusal reports whether err is a handler's answer that every other server would repeat.
 func isRefusal(err error) bool {
 	switch errcode.GetCode(err) {
-	case errcode.NotFound, errcode.BucketNotFound, errcode.UploadNotFound, errcode.Permission, errcode.WriteOnce, errcode.Invalid:
+	case errcode.NotFound, errcode.BucketNotFound, errcode.UploadNotFound, errcode.Permission, errcode.WriteOnce, errcode.Locked, errcode.Invalid:
 		return true
 	default:
 		return false

@@ -53,7 +53,12 @@ func (c *Client) GetSegments(ctx context.Context, ids []segment.ID) ([]topology.
 
 // CreateBucket creates a bucket, or fails with errcode.ErrExists.
 func (c *Client) CreateBucket(ctx context.Context, name string, isWriteOnce bool) error {
-	_, err := c.executeMutation(ctx, &catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: name, IsWriteOnce: isWriteOnce}})
+	return c.CreateBucketWithSettings(ctx, catalog.CreateBucketRequest{Name: name, IsWriteOnce: isWriteOnce})
+}
+
+// CreateBucketWithSettings is CreateBucket for any request.
+func (c *Client) CreateBucketWithSettings(ctx context.Context, request catalog.CreateBucketRequest) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{CreateBucket: &request})
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 // Purge runs one step of the removal of every version, delete marker and unfinished upload of the selected keys.
 // Their segments die at the next tick, whatever the retention. A purge of one step is atomic.
 func (c *Client) Purge(ctx context.Context, request catalog.PurgeRequest) (*catalog.PurgeResponse, error) {
+	request.AcceptsLocks = true
 	result, err := c.executeMutation(ctx, &catalog.Mutation{Purge: &request})
 	if err != nil {
 		return nil, err

@@ -39,6 +39,12 @@ func (c *Client) executeMutation(ctx context.Context, mutation *catalog.Mutation
 		c.ReportDenial(ctx, mutation.DescribeAccess())
 		return nil, err
 	}
+	// A leader of release 0.4.0 would ignore the lock.
+	if mutation.SetsLocks() && !c.GetCachedMap().HasFormat5() {
+		if err := c.RequireFormat5(ctx, "a lock"); err != nil {
+			return nil, err
+		}
+	}
 	if err := attachChangeLimits(ctx, mutation); err != nil {
 		return nil, err
 	}

@@ -92,7 +92,7 @@ func (s *Service) auditRequest(ctx context.Context, peer *identity.Peer, request
 		}
 	}
 	switch {
-	case code == errcode.Permission || code == errcode.WriteOnce:
+	case code == errcode.Permission || code == errcode.WriteOnce || code == errcode.Locked:
 		s.recordDenial(ctx, peer, access)
 	case code == errcode.OK && access.Action == catalog.AuditList:
 		return s.addReadRecord(ctx, newAuditRecord(peer, access, ""), queryRead)

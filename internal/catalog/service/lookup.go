@@ -22,7 +22,7 @@ func (s *Service) handleLookup(ctx context.Context, peer *identity.Peer, request
 		return nil, err
 	}
 	version, err := readInQueue(ctx, s, s.admission.lookups, func(view *queries.View) (*catalog.Version, error) {
-		version, err := view.LookupVersion(request)
+		version, err := view.LookupVersionAs(request, peer.CanAdminister(request.Bucket))
 		return version, cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), err, version.CheckReadableBy(request.Purpose))
 	})
 	if err != nil {
@@ -98,7 +98,7 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 		}
 		defer release()
 		response, err = queries.Read(reader, func(view *queries.View) (*catalog.StampedLookupResponse, error) {
-			return s.answerStampedLookup(view, lookup)
+			return s.answerStampedLookup(view, peer, lookup)
 		})
 		return err
 	})
@@ -117,8 +117,11 @@ func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
 }
 
 // answerStampedLookup puts "not found" into the response, because that answer needs a quorum too.
-func (s *Service) answerStampedLookup(view *queries.View, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
-	version, err := view.LookupVersion(request)
+func (s *Service) answerStampedLookup(view *queries.View, peer *identity.Peer, request *catalog.LookupRequest) (*catalog.StampedLookupResponse, error) {
+	version, err := view.LookupVersionAs(request, peer.CanAdminister(request.Bucket))
+	if errcode.GetCode(err) == errcode.Permission {
+		return nil, err
+	}
 	if err := cmp.Or(s.checkLookupNotBlocked(view, request.Bucket, version), version.CheckReadableBy(request.Purpose)); err != nil {
 		return nil, err
 	}

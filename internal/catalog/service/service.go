@@ -18,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/readlog"
+	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
@@ -54,6 +55,8 @@ type Options struct {
 	Grants *grant.Verifier
 	// CheckBootstrap, if set, must return nil before this server, as the leader, creates an empty catalog.
 	CheckBootstrap func(context.Context) error
+	// ClockError is added to the wall clock by tests.
+	ClockError time.Duration
 }
 
 // Service is one server's part of the catalog.
@@ -64,6 +67,7 @@ type Service struct {
 	reads             *readlog.Log
 	denials           denialLimiter
 	grants            *grantaccess.Voter
+	locks             *locks.Leader
 	admission         admission
 	backups           backupSessions
 	ordering          ordering.Table
@@ -103,6 +107,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.registerGrants()
+	s.registerLocks()
 	s.registerHandlers()
 	s.workers.Go(s.watchLeadership)
 	s.workers.Go(func() { s.reads.Run(s.ctx) })
@@ -184,7 +189,8 @@ func (s *Service) proposeCommandIf(ctx context.Context, command *commands.Comman
 	if err != nil {
 		return nil, err
 	}
-	command.Time, command.Position = getWallTime(), s.getCommandPosition()
+	command.Time, command.Position = catalog.NewTimestamp(s.readWallClock()), s.getCommandPosition()
+	command.ConfirmedTime = s.locks.GetConfirmedTime()
 	proposalTime := time.Now()
 	result, err := s.host.ProposeIf(ctx, codec.Marshal(command), admit)
 	if release(); err == nil {
@@ -226,3 +232,5 @@ func newRecoveryCommand(caller string, isLossless bool) []byte {
 }
 
 func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }
+
+func (s *Service) readWallClock() time.Time { return time.Now().Add(s.options.ClockError) }

@@ -5,8 +5,11 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func (s *Service) registerVersionQueries() {
@@ -66,4 +69,19 @@ func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Pee
 		}
 	}
 	return nil, errNotServing
+}
+
+func (s *Service) registerLocks() {
+	s.locks = locks.NewLeader(locks.Options{
+		Credentials: s.options.Credentials, Server: s.options.Server, Client: s.options.Client, Logger: s.options.Logger,
+		GetSummary: s.machine.GetSummary, Propose: s.proposeCommand, ReadWallClock: s.readWallClock,
+		ListVoters: func() []topology.ServerID { return quorum.ListServers(s.host.GetStatus().Membership.Voters) },
+		ReadState: func(query func(*queries.View)) error {
+			_, err := readLocal(s, func(view *queries.View) struct{} {
+				query(view)
+				return struct{}{}
+			})
+			return err
+		},
+	})
 }

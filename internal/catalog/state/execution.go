@@ -59,6 +59,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		t.recordLostCommits(command.RecordLostCommits)
 	case command.MergeRevocations != nil:
 		t.MergeRevocations(command.MergeRevocations)
+	case command.EndLocks != nil:
+		t.EndLocks(*command.EndLocks)
 	case command.RecordRecovery != nil:
 		t.recordRecovery(command.RecordRecovery)
 	default:
@@ -106,6 +108,9 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 	if err := t.deferIfBlocked(mutation); err != nil {
 		return err
 	}
+	if err := t.DeferWithoutTime(mutation); err != nil {
+		return err
+	}
 	switch {
 	case mutation.Commit != nil:
 		return t.CommitVersion(mutation.Commit)
@@ -123,6 +128,8 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.UndeleteVersion(mutation.Undelete)
 	case mutation.Purge != nil:
 		return t.PurgeKeys(mutation.Purge)
+	case mutation.SetLock != nil:
+		return t.SetLock(mutation.SetLock)
 	case mutation.ConfirmErasure != nil:
 		return t.ConfirmErasure(mutation.ConfirmErasure)
 	case mutation.CreateUpload != nil:

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
@@ -78,6 +79,8 @@ type harness struct {
 	identities *identitytest.Cluster
 	log        [][]byte
 	lastNonce  uint64
+	// confirmedTime is that of every command.
+	confirmedTime objectlock.Time
 }
 
 func newHarness(t testing.TB) *harness {
@@ -96,7 +99,7 @@ func newHarness(t testing.TB) *harness {
 }
 
 func (h *harness) applyCommand(command *commands.Command) *commands.Result {
-	command.Time = catalog.Timestamp(len(h.log))
+	command.Time, command.ConfirmedTime = catalog.Timestamp(len(h.log)), h.confirmedTime
 	h.log = append(h.log, codec.Marshal(command))
 	return h.applyBatch(h.log[len(h.log)-1])
 }

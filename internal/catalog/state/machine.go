@@ -134,7 +134,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
 	t := m.newExecution(batch, index)
-	m.applied.Counters.Time = command.Time
+	m.applied.Counters.Time, t.ConfirmedTime = command.Time, command.ConfirmedTime
 	t.advancePosition(command.Position)
 	if err := t.executeCommand(&command); err != nil {
 		t.SetRefusal(err)

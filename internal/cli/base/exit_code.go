@@ -26,7 +26,7 @@ func GetExitCode(err error) int {
 		return ExitUsage
 	case errcode.NotFound, errcode.BucketNotFound, errcode.UploadNotFound:
 		return ExitNotFound
-	case errcode.Permission, errcode.WriteOnce:
+	case errcode.Permission, errcode.WriteOnce, errcode.Locked:
 		return ExitPermission
 	case errcode.NoSpace, errcode.VersionExpired:
 		return ExitRefused

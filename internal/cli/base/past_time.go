@@ -23,11 +23,19 @@ func (p *PastTime) Set(text string) error {
 		*p = PastTime(time.Now().Add(-time.Duration(age)))
 		return nil
 	}
+	parsed, isValid := ParseTime(text)
+	if *p = PastTime(parsed); !isValid {
+		return errors.New("expected " + PastTimeUsage)
+	}
+	return nil
+}
+
+// ParseTime accepts a date or a time from 1970 to 2199. Without a zone it is UTC.
+func ParseTime(text string) (_ time.Time, isValid bool) {
 	for _, layout := range []string{time.RFC3339, time.DateOnly, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04"} {
 		if parsed, err := time.Parse(layout, text); err == nil && parsed.After(time.Unix(0, 0)) && parsed.Year() < 2200 {
-			*p = PastTime(parsed)
-			return nil
+			return parsed, true
 		}
 	}
-	return errors.New("expected " + PastTimeUsage)
+	return time.Time{}, false
 }

@@ -20,7 +20,8 @@ type objectDocument struct {
 	PartCount  int            `json:"part_count"`
 	Metadata   coset.Metadata `json:"metadata,omitempty"`
 	Tags       coset.Tags     `json:"tags,omitempty"`
-	Key        string         `json:"key"`
+	lockDocument
+	Key string `json:"key"`
 }
 
 type bucketDocument struct {
@@ -34,7 +35,10 @@ type bucketDocument struct {
 }
 
 func newObjectDocument(info coset.ObjectInfo) objectDocument {
-	return objectDocument{Bucket: info.Bucket, Key: info.Key, Size: info.Size, ModifiedAt: info.ModifiedAt, Version: info.Version.String(), PartCount: info.PartCount}
+	return objectDocument{
+		Bucket: info.Bucket, Key: info.Key, Size: info.Size, ModifiedAt: info.ModifiedAt, Version: info.Version.String(), PartCount: info.PartCount,
+		lockDocument: newLockDocument(info.Lock),
+	}
 }
 
 func (d objectDocument) String() string {

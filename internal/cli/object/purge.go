@@ -40,6 +40,12 @@ type purgeDocument struct {
 	Holders map[string][]string `json:"holders,omitempty"`
 	// HolderVersions is like Holders, for keys that also have other contents.
 	HolderVersions map[string][]holderVersionDocument `json:"holder_versions,omitempty"`
+	LockedVersions []lockedVersionDocument            `json:"locked_versions,omitempty"`
+}
+
+type lockedVersionDocument struct {
+	holderVersionDocument
+	lockDocument
 }
 
 type holderVersionDocument struct {
@@ -55,7 +61,8 @@ type unerasedDiskDocument struct {
 
 func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 	record, err := r.client.Purge(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
-	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders)+len(record.HolderVersions) == 0 {
+	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders)+len(record.HolderVersions)+
+		len(record.LockedVersions) == 0 {
 		return err
 	}
 	retention := r.client.GetFailedUploadRetention()
@@ -63,7 +70,10 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		time.Now().UTC(), path.Bucket, path.Key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
 		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint, record.Holders,
-		map[string][]holderVersionDocument{},
+		map[string][]holderVersionDocument{}, nil,
+	}
+	for _, locked := range record.LockedVersions {
+		document.LockedVersions = append(document.LockedVersions, lockedVersionDocument{holderVersionDocument{locked.Key, locked.Version.String()}, newLockDocument(locked.Lock)})
 	}
 	for key, holders := range record.HolderVersions {
 		for _, holder := range holders {
@@ -81,6 +91,9 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		path, document.Time.Format(time.RFC3339), record.VersionCount, record.DeleteMarkerCount, record.UploadCount)
 	for _, key := range slices.Sorted(maps.Keys(record.SegmentCounts)) {
 		fmt.Fprintf(output, "segments: %d of %s\n", record.SegmentCounts[key], objectpath.Path{Bucket: path.Bucket, Key: key})
+	}
+	for _, locked := range record.LockedVersions {
+		fmt.Fprintf(output, "not erased: version %s of %s, which is withdrawn and locked (%s)\n", locked.Version, objectpath.Path{Bucket: path.Bucket, Key: locked.Key}, locked.Lock)
 	}
 	for _, server := range slices.Sorted(maps.Keys(record.UnconfirmedServers)) {
 		fmt.Fprintf(output, "unconfirmed: %s: %s\n", server, objectpath.QuoteKey(record.UnconfirmedServers[server]))
@@ -160,6 +173,8 @@ func (r *removal) listRecords(ctx context.Context, path objectpath.Path) error {
 		kind := "version"
 		if count++; version.DeleteMarker {
 			kind = "delete marker"
+		} else if version.Lock.HasLegalHold || version.Lock.Until.After(time.Now()) {
+			kind = fmt.Sprintf("at the end of its lock (%s) version", version.Lock)
 		}
 		if _, err := fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, objectpath.Path{Bucket: path.Bucket, Key: version.Key}); err != nil {
 			return err

@@ -41,6 +41,11 @@ func NewStatCommand(flags *base.Flags) *cobra.Command {
 			}
 			text := fmt.Sprintf("bucket:   %s\nkey:      %s\nsize:     %d\nmodified: %s\nversion:  %s\nparts:    %d\n",
 				document.Bucket, objectpath.QuoteKey(document.Key), document.Size, document.ModifiedAt.Format(base.VersionTimeLayout), document.Version, document.PartCount)
+			if lock := object.GetInfo().Lock; lock.IsWithdrawn {
+				text += fmt.Sprintf("lock:     %s; purged when that ends\n", lock)
+			} else if lock != (coset.Lock{}) {
+				text += fmt.Sprintf("lock:     %s\n", lock)
+			}
 			for _, name := range slices.Sorted(maps.Keys(document.Metadata)) {
 				text += fmt.Sprintf("metadata: %s=%s\n", objectpath.QuoteKey(name), objectpath.QuoteKey(document.Metadata[name]))
 			}

@@ -15,7 +15,7 @@ import (
 // limitingHeaderPrefixes start the names of the headers that limit a mutation or change what it acts on.
 var limitingHeaderPrefixes = []string{
 	"If-", "X-Amz-If-", "Range", "Content-Range", "X-Amz-Copy-Source", "X-Amz-Rename-", "X-Amz-Mp-", "X-Amz-Mfa", "X-Amz-Version-Id",
-	"X-Amz-Expected-", "X-Amz-Source-Expected-", "X-Amz-Coset-",
+	"X-Amz-Expected-", "X-Amz-Source-Expected-", "X-Amz-Coset-", "X-Amz-Object-Lock-", "X-Amz-Bucket-Object-Lock-",
 }
 
 // headerRule names the operations that apply a limiting header.
@@ -29,6 +29,7 @@ type headerRule struct {
 var (
 	copyOperations  = []string{"CopyObject", "UploadPartCopy"}
 	writeOperations = []string{"PutObject", "CopyObject", "CreateMultipartUpload", "CompleteMultipartUpload"}
+	lockOperations  = []string{"PutObject", "CopyObject", "CreateMultipartUpload"}
 
 	headerRules = map[string]headerRule{
 		"If-Match":                              {operations: append([]string{"DeleteObject"}, writeOperations...)},
@@ -44,6 +45,10 @@ var (
 		"X-Amz-Copy-Source-If-Unmodified-Since": {copyOperations, isHTTPDate},
 		"X-Amz-Expected-Bucket-Owner":           {nil, isGatewayOwner},
 		"X-Amz-Source-Expected-Bucket-Owner":    {copyOperations, isGatewayOwner},
+		"X-Amz-Object-Lock-Mode":                {operations: lockOperations},
+		"X-Amz-Object-Lock-Retain-Until-Date":   {operations: lockOperations},
+		"X-Amz-Object-Lock-Legal-Hold":          {operations: lockOperations},
+		"X-Amz-Bucket-Object-Lock-Enabled":      {[]string{"CreateBucket"}, isBoolean},
 		"X-Amz-Coset-Write-Once":                {[]string{"CreateBucket"}, isBoolean},
 	}
 )

@@ -31,6 +31,7 @@ var (
 	InvalidPartOrder                  = Code{"InvalidPartOrder", http.StatusBadRequest}
 	InvalidRequest                    = Code{"InvalidRequest", http.StatusBadRequest}
 	InvalidTag                        = Code{"InvalidTag", http.StatusBadRequest}
+	InvalidRetentionPeriod            = Code{"InvalidRetentionPeriod", http.StatusBadRequest}
 	InvalidToken                      = Code{"InvalidToken", http.StatusBadRequest}
 	InvalidURI                        = Code{"InvalidURI", http.StatusBadRequest}
 	KeyTooLong                        = Code{"KeyTooLongError", http.StatusBadRequest}
@@ -49,12 +50,15 @@ var (
 	NoSuchCORSConfiguration           = Code{"NoSuchCORSConfiguration", http.StatusNotFound}
 	NoSuchLifecycleConfiguration      = Code{"NoSuchLifecycleConfiguration", http.StatusNotFound}
 	NoSuchKey                         = Code{"NoSuchKey", http.StatusNotFound}
+	NoSuchObjectLockConfiguration     = Code{"NoSuchObjectLockConfiguration", http.StatusNotFound}
+	ObjectLockConfigurationNotFound   = Code{"ObjectLockConfigurationNotFoundError", http.StatusNotFound}
 	NoSuchUpload                      = Code{"NoSuchUpload", http.StatusNotFound}
 	NoSuchVersion                     = Code{"NoSuchVersion", http.StatusNotFound}
 	MethodNotAllowed                  = Code{"MethodNotAllowed", http.StatusMethodNotAllowed}
 	BucketAlreadyExists               = Code{"BucketAlreadyExists", http.StatusConflict}
 	BucketNotEmpty                    = Code{"BucketNotEmpty", http.StatusConflict}
 	ConditionalRequestConflict        = Code{"ConditionalRequestConflict", http.StatusConflict}
+	InvalidBucketState                = Code{"InvalidBucketState", http.StatusConflict}
 	MissingContentLength              = Code{"MissingContentLength", http.StatusLengthRequired}
 	PreconditionFailed                = Code{"PreconditionFailed", http.StatusPreconditionFailed}
 	InvalidRange                      = Code{"InvalidRange", http.StatusRequestedRangeNotSatisfiable}

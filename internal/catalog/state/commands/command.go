@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
@@ -43,6 +44,10 @@ type Command struct {
 	ChangeArbiters *ArbiterChange `cbor:"13,keyasint,omitempty"`
 	// ChangeHolder needs format 5.
 	ChangeHolder *HolderChange `cbor:"100,keyasint,omitempty"`
+	// ConfirmedTime is the median of the voters' wall clocks, or 0 if the leader has no recent one. Locks depend on no other time.
+	ConfirmedTime objectlock.Time `cbor:"110,keyasint,omitempty"`
+	// EndLocks needs format 5.
+	EndLocks *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -145,6 +150,15 @@ func NewRequestCommand(config *topology.Config, peer *identity.Peer, mutation *c
 	return &Command{Request: request, ConflictKeys: listMutationConflictKeys(mutation)}, nil
 }
 
+// NewEndLocksCommand returns the command that carries ends.
+func NewEndLocksCommand(ends []schema.LockEnd) *Command {
+	command := &Command{EndLocks: new(append([]schema.LockEnd{}, ends...))}
+	for _, end := range ends {
+		command.ConflictKeys = append(command.ConflictKeys, makeConflictKey(end.Bucket, end.Key))
+	}
+	return command
+}
+
 // ListLookupConflictKeys returns the conflict keys of a lookup.
 func ListLookupConflictKeys(bucket, key string) []string {
 	return []string{bucket, makeConflictKey(bucket, key)}
@@ -171,6 +185,8 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 		keys = append(keys, makeConflictKey(mutation.SetTags.Bucket, mutation.SetTags.Key))
 	case mutation.Undelete != nil:
 		keys = append(keys, makeConflictKey(mutation.Undelete.Bucket, mutation.Undelete.Key))
+	case mutation.SetLock != nil:
+		keys = append(keys, makeConflictKey(mutation.SetLock.Bucket, mutation.SetLock.Key))
 	case mutation.Purge != nil && mutation.Purge.IsPrefix:
 		keys = append(keys, mutation.Purge.Bucket)
 	case mutation.Purge != nil:

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 )
 
@@ -11,7 +12,7 @@ import (
 func (t *Rules) storeAlias(bucket *schema.BucketRecord, entry *schema.HistoryRecord, object *schema.ObjectRecord, modifiedAt catalog.Timestamp, earlierTimes []catalog.Timestamp) {
 	alias := &schema.AliasRecord{Summary: object.GetSummary(), Target: catalog.GetTag(object.Head), EarlierTimes: earlierTimes}
 	suffix := alias.Summary.ID[catalog.VersionIDPrefixLength:]
-	alias.Summary.ModifiedAt, alias.Summary.TagsID = modifiedAt, catalog.Tag{}
+	alias.Summary.ModifiedAt, alias.Summary.TagsID, alias.Summary.Lock = modifiedAt, catalog.Tag{}, objectlock.Lock{}
 	for isTaken := true; isTaken; {
 		binary.BigEndian.PutUint32(suffix, binary.BigEndian.Uint32(suffix)+(uint32(entry.Sequence)|1))
 		isTaken = alias.Summary.ID == alias.Target || t.FindHistoryEntry(bucket.Name, entry.Key, alias.Summary.ID) != nil

@@ -27,6 +27,9 @@ func (t *Rules) CreateBucket(request *catalog.CreateBucketRequest) error {
 	}
 	bucket.Changes.CreatedAt = t.Counters.Position
 	bucket.PurgedKeyCount = t.CountPurgeMarkers(bucket.Name)
+	if request.HasLocks {
+		bucket.Versioning, bucket.HasLocks = catalog.VersioningEnabled, true
+	}
 	t.storeBucket(bucket)
 	t.Counters.Totals.BucketCount++
 	t.AppendAudit(catalog.AuditCreateBucket, request.Name, "", fmt.Sprintf("write_once=%t", request.IsWriteOnce))

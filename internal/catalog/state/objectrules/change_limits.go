@@ -88,6 +88,9 @@ func listSettingNames(request *catalog.ConfigureBucketRequest) (names []string) 
 	if request.VersionExpiry != nil || request.UploadExpiry != nil {
 		names = append(names, lifecycleTombstoneName)
 	}
+	if request.DefaultRetention != nil {
+		names = append(names, lockTombstoneName)
+	}
 	if request.CORS != nil {
 		names = append(names, corsTombstoneName)
 	}

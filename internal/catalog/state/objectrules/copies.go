@@ -41,6 +41,9 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	if err := t.checkSourceTags(from.Key, original, request.Condition); err != nil && from.IsMoved {
 		return nil, err
 	}
+	if original.Lock.IsWithdrawn && !t.Request.IsBucketAdministrator {
+		return nil, catalog.NewWithdrawnError(bucket.Name, from.Key)
+	}
 	sources := slices.Collect(t.ScanListedSegments(original.PartList))
 	if original.PartList == 0 {
 		sources = []segment.ID{original.Head}

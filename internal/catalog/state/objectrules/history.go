@@ -47,6 +47,7 @@ func (t *Rules) countHistoryEntry(bucket *schema.BucketRecord, entry *schema.His
 	}
 }
 
+// destroyHistoryEntry is called only by destroyVersion.
 func (t *Rules) destroyHistoryEntry(bucket *schema.BucketRecord, entry *schema.HistoryRecord, action catalog.AuditAction) {
 	t.recordDestroyedEntry(bucket, entry, action)
 	t.removeHistoryEntry(bucket, entry)

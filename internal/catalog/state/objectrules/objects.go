@@ -96,7 +96,9 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	case previous == nil:
 		t.removePurgeMarker(bucket, key)
 	case isKept(bucket, previous):
-		t.keepObject(bucket, key, previous)
+		if t.keepObject(bucket, key, previous); previous.Lock.IsWithdrawn {
+			t.removePurgeMarker(bucket, key)
+		}
 	default:
 		t.recordDestroyedEntry(bucket, &schema.HistoryRecord{Key: key, Object: previous}, action)
 		t.retireObject(bucket, key, previous)
@@ -107,6 +109,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 		t.recordSelfMove(previous, object, condition)
 		t.releaseNullVersion(bucket, key)
 		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
+		t.lockNewVersion(bucket, object, condition)
 		t.storeCurrentObject(bucket, changelog.Write, key, object)
 	}
 	t.storeBucket(bucket)
@@ -131,7 +134,7 @@ func (t *Rules) retireObject(bucket *schema.BucketRecord, key string, object *sc
 	t.retireVersion(bucket.Name, key, object)
 }
 
-// destroyObject removes the current version of key without keeping it. The caller stores bucket.
+// destroyObject removes the current version of key without keeping it. Only destroyVersion calls it.
 func (t *Rules) destroyObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord, action catalog.AuditAction) {
 	t.recordDestroyedEntry(bucket, &schema.HistoryRecord{Key: key, Object: object}, action)
 	bucket.MaxDeletedVersionTime = max(bucket.MaxDeletedVersionTime, object.ModifiedAt)
@@ -189,7 +192,7 @@ func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteT
 		t.removeCurrentObject(bucket, target.Key, object)
 		t.appendVersionAudit(catalog.AuditDelete, bucket.Name, target.Key, catalog.GetTag(object.Head))
 	default:
-		t.destroyObject(bucket, target.Key, object, catalog.AuditDelete)
+		t.destroyVersion(bucket, &schema.HistoryRecord{Key: target.Key, Object: object}, catalog.AuditDelete)
 	}
 	if bucket.Versioning == catalog.Unversioned {
 		return catalog.DeleteSucceeded, nil

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -25,6 +26,8 @@ type purgeStep struct {
 	bucket       *schema.BucketRecord
 	response     catalog.PurgeResponse
 	removedCount int
+	// lockedSources holds the last source of each element of response.Locked.
+	lockedSources []catalog.PurgedSegment
 }
 
 func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
@@ -35,6 +38,7 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	} else if err != nil {
 		return err
 	}
+	t.isPurging = true
 	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
 	if len(request.Cursor) > 0 {
 		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
@@ -49,7 +53,10 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 		t.storeBucket(bucket)
 	}
 	t.storePurgeTombstone(request)
-	t.Result.Purge = &step.response
+	step.response.Shared, t.Result.Purge = step.listReadableCopies(), &step.response
+	if locked := step.response.Locked; len(locked) > 0 && !request.AcceptsLocks {
+		t.SetRefusal(objectlock.NewLockedError("its purge for now; repeat the purge with an upgraded client", locked[0].Key, locked[0].Version, locked[0].Lock))
+	}
 	return nil
 }
 
@@ -72,18 +79,27 @@ func (s *purgeStep) purgeTable(table byte) {
 	case schema.TableHistory:
 		purgeRecords(s, table, func(_ []byte, entry *schema.HistoryRecord) {
 			s.addPurgeMarker(s.bucket, entry.Key)
-			if s.destroyHistoryEntry(s.bucket, entry, catalog.AuditPurge); entry.Marker != nil {
+			switch {
+			case entry.Marker != nil && s.hidesLockedVersion(entry):
+			case !s.destroyVersion(s.bucket, entry, catalog.AuditPurge):
+				s.withdrawVersion(entry)
+			case entry.Marker != nil:
 				s.response.DeleteMarkerCount++
 				s.requireConfirmation(entry.Key)
-			} else if entry.Object != nil {
+			case entry.Object != nil:
 				s.response.VersionCount++
 			}
 		})
 	case schema.TableObject:
 		purgeRecords(s, table, func(key []byte, object *schema.ObjectRecord) {
-			s.addPurgeMarker(s.bucket, schema.GetObjectName(s.bucket.Name, key))
-			s.destroyObject(s.bucket, schema.GetObjectName(s.bucket.Name, key), object, catalog.AuditPurge)
-			s.response.VersionCount++
+			entry := &schema.HistoryRecord{Key: schema.GetObjectName(s.bucket.Name, key), Object: object}
+			if s.addPurgeMarker(s.bucket, entry.Key); !s.destroyVersion(s.bucket, entry, catalog.AuditPurge) {
+				s.withdrawVersion(entry)
+				return
+			}
+			if s.response.VersionCount++; s.bucket.HasLocks && s.FindNewestHistoryEntry(s.bucket.Name, entry.Key) != nil {
+				s.addDeleteMarker(s.bucket, entry.Key)
+			}
 		})
 	case schema.TableRetired:
 		purgeRecords(s, table, func(key []byte, retired *schema.RetiredRecord) {

@@ -20,7 +20,7 @@ func (t *Rules) retireSegments(bucket, key string, id segment.ID, partList uint6
 func (t *Rules) retireSegmentsAt(dueAt time.Duration, bucket, key string, id segment.ID, partList uint64) {
 	retirement := &schema.Task{Segment: id, PartList: partList, RetiredAt: t.Counters.Clock}
 	switch {
-	case t.Request != nil && t.Request.Mutation.Purge != nil:
+	case t.isPurging:
 		dueAt, retirement.Bucket, retirement.Key = t.Counters.Clock, bucket, key
 		t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, id), &schema.PurgedRecord{Key: key})
 	default:

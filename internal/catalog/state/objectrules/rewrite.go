@@ -3,6 +3,7 @@ package objectrules
 import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -16,6 +17,9 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	err := checkCondition(bucket, key, previous, condition)
 	if err == nil && condition.IfNotPurged {
 		err = t.checkNotPurged(bucket, key, condition)
+	}
+	if err == nil && condition.Lock != (objectlock.Lock{}) {
+		err = checkLockable(bucket)
 	}
 	if !isRewrite(condition) {
 		if err == nil {
@@ -31,6 +35,8 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 		return err
 	case denial != nil:
 		return denial
+	case t.isLocked(previous) || previous.Lock.IsWithdrawn:
+		return objectlock.NewLockedError("a rewrite", key, catalog.GetTag(previous.Head), previous.Lock)
 	case object.Size != previous.Size:
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)
 	}
@@ -39,7 +45,7 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
-	object.PendingMoveCount, object.TagsChangedAt = previous.PendingMoveCount, previous.TagsChangedAt
+	object.PendingMoveCount, object.TagsChangedAt, object.Lock = previous.PendingMoveCount, previous.TagsChangedAt, previous.Lock
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	versioningTombstoneName = "\xffversioning"
 	lifecycleTombstoneName  = "\xfflifecycle"
 	corsTombstoneName       = "\xffcors"
+	// lockTombstoneName is that of the default retention. A version ID follows it for the lock of that version.
+	lockTombstoneName = "\xfflock"
 )
 
 // takeTombstone is FindTombstone that also removes it.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -14,6 +15,9 @@ import (
 func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 	bucket, err := t.GetBucketRecord(request.Name)
 	if err != nil {
+		return err
+	}
+	if err := t.checkLockSettings(bucket, request); err != nil {
 		return err
 	}
 	if err := t.recordBucketChange(bucket.Name, bucket.PredecessorDeletedAt, listSettingNames(request)...); err != nil {
@@ -42,6 +46,10 @@ func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 	if request.HasUnpinnedRanges != nil && t.HasFormat5() {
 		bucket.HasUnpinnedRanges, changes = *request.HasUnpinnedRanges, append(changes, fmt.Sprint("unpinned_ranges=", *request.HasUnpinnedRanges))
 	}
+	if request.DefaultRetention != nil {
+		bucket.HasLocks, bucket.DefaultRetention = true, *request.DefaultRetention
+		changes = append(changes, fmt.Sprint("default_retention=", bucket.DefaultRetention))
+	}
 	t.storeBucket(bucket)
 	t.AppendAudit(catalog.AuditConfigureBucket, bucket.Name, "", strings.Join(changes, " "))
 	return nil
@@ -64,7 +72,7 @@ func (t *Rules) ExpireVersions(due *schema.ExpiryTask, budget int) int {
 			nextDueAt = dueAt
 			break
 		}
-		t.destroyHistoryEntry(bucket, entry, catalog.AuditExpireVersion)
+		t.expireHistoryEntry(bucket, entry)
 		budget--
 	}
 	t.storeBucket(bucket)
@@ -79,7 +87,7 @@ func (t *Rules) deleteVersion(bucket *schema.BucketRecord, target catalog.Delete
 	}
 	current, entry := t.FindVersion(bucket.Name, target.Key, *target.Version)
 	if current != nil {
-		entry = &schema.HistoryRecord{Object: current}
+		entry = &schema.HistoryRecord{Key: target.Key, Object: current}
 	} else if entry == nil {
 		return catalog.DeleteKeyNotFound, nil
 	}
@@ -89,10 +97,12 @@ func (t *Rules) deleteVersion(bucket *schema.BucketRecord, target catalog.Delete
 		return catalog.DeletePreconditionFailed, nil
 	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, current):
 		return catalog.DeleteWouldEndMove, nil
-	case current != nil:
-		t.destroyObject(bucket, target.Key, current, catalog.AuditDeleteVersion)
-	default:
-		t.destroyHistoryEntry(bucket, entry, catalog.AuditDeleteVersion)
+	}
+	if target.BypassesGovernance && summary.Lock.Mode == objectlock.Governance && !summary.Lock.HasLegalHold {
+		entry.Object.Lock.Retention = objectlock.Retention{}
+	}
+	if !t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
+		return catalog.DeleteDenied, &summary
 	}
 	if entry.Object != nil {
 		t.destroyAliases(bucket, target.Key, entry.Object.Aliases)

@@ -107,7 +107,7 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 			slices.Contains(slices.Collect(v.ScanListedSegments(partList)), id))
 	}
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
-	if object := v.FindObject(reference.Bucket, key); object != nil && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
+	if object := v.FindObject(reference.Bucket, key); object != nil && !object.Lock.IsWithdrawn && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
 		return true
 	}
 	allowsRead := func(head segment.ID, partList uint64) bool {
@@ -122,7 +122,7 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 		}
 	}
 	for object := range v.scanRecentlyUsedKeptVersions(reference, retention) {
-		if object != nil && allowsRead(object.Head, object.PartList) {
+		if object != nil && !object.Lock.IsWithdrawn && allowsRead(object.Head, object.PartList) {
 			return true
 		}
 	}

@@ -85,7 +85,7 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 			return target.IfMatch != nil || v.FindObject(mutation.Delete.Bucket, target.Key) == nil
 		})
 	default:
-		return mutation.Undelete != nil || mutation.DeleteBucket != nil || mutation.SetTags != nil
+		return mutation.Undelete != nil || mutation.DeleteBucket != nil || mutation.SetTags != nil || mutation.SetLock != nil
 	}
 }
 

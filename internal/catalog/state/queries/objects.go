@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -17,8 +18,13 @@ func (v *View) GetVersion(bucket, key string) (*catalog.Version, error) {
 	return version, err
 }
 
-// LookupVersion returns the version that request selects, which may be a delete marker.
+// LookupVersion is LookupVersionAs for the bucket's administrator.
 func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, error) {
+	return v.LookupVersionAs(request, true)
+}
+
+// LookupVersionAs returns the version that request selects, which may be a delete marker. Only an administrator gets the segments of a withdrawn one.
+func (v *View) LookupVersionAs(request *catalog.LookupRequest, isAdministrator bool) (*catalog.Version, error) {
 	object, entry := (*schema.ObjectRecord)(nil), (*schema.HistoryRecord)(nil)
 	if request.Version != nil {
 		object, entry = v.ResolveVersion(request.Bucket, request.Key, *request.Version)
@@ -30,6 +36,9 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 	}
 	if object == nil {
 		return v.lookUpDeleteMarker(request, entry)
+	}
+	if object.Lock.IsWithdrawn && !isAdministrator && request.Purpose.GetKind() != catalog.LookupForSummary {
+		return nil, catalog.NewWithdrawnError(request.Bucket, request.Key)
 	}
 	version := &catalog.Version{VersionSummary: object.GetSummary()}
 	if request.Version != nil && *request.Version != version.ID {
@@ -49,7 +58,7 @@ func (v *View) LookupVersion(request *catalog.LookupRequest) (*catalog.Version, 
 		if request.Version != nil && *request.Version == catalog.NullVersion && version.HasPredecessor {
 			version.OtherVersionUntil = max(version.OtherVersionUntil, object.ChangedAt)
 		}
-	} else if version.KeyHistory = (catalog.KeyHistory{}); version.Alias != nil {
+	} else if version.KeyHistory, version.Lock = (catalog.KeyHistory{}), (objectlock.Lock{}); version.Alias != nil {
 		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}
 	if request.Purpose&catalog.WithSources == 0 {

@@ -81,7 +81,7 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 		purged := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
 		var holders []catalog.SharedSegment
 		if !record.IsDead && request.AcceptsShared {
-			holders = v.listHolders(selection.Bucket, purged)
+			holders = v.ListHolders(selection.Bucket, purged)
 		}
 		if !record.IsDead && holders == nil || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit {
 			page.Next = &purged

@@ -64,8 +64,8 @@ func (v *View) isMovedAway(bucket string, head segment.ID, partList uint64, isRe
 	})
 }
 
-// listHolders returns the versions that keep the purged segment from dying: those that use it and are not being purged.
-func (v *View) listHolders(bucket string, purged catalog.PurgedSegment) (holders []catalog.SharedSegment) {
+// ListHolders returns the versions that keep the purged segment from dying: those that use it and are not being purged.
+func (v *View) ListHolders(bucket string, purged catalog.PurgedSegment) (holders []catalog.SharedSegment) {
 	references := v.ListReferences(purged.ID)
 	for _, reference := range references {
 		if reference.IsEnded || v.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, reference.Head), new(schema.PurgedRecord)) {

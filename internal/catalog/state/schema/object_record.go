@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
@@ -31,6 +32,7 @@ type ObjectRecord struct {
 	// Tags is the segment that seals the version's tags, or zero. TagsChangedAt is the position of the last SetTagsRequest.
 	Tags          segment.ID
 	TagsChangedAt catalog.Position
+	Lock          objectlock.Lock
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -57,6 +59,7 @@ type versionedObject struct {
 	PendingMoveCount int                 `cbor:"8,keyasint,omitempty"`
 	HasManifest      bool                `cbor:"9,keyasint,omitempty"`
 	Hint             []byte              `cbor:"10,keyasint,omitempty"`
+	Lock             objectlock.Lock     `cbor:"110,keyasint,omitzero"`
 	catalog.KeyHistory
 	Tags          segment.ID       `cbor:"120,keyasint,omitzero"`
 	TagsChangedAt catalog.Position `cbor:"121,keyasint,omitempty"`
@@ -70,7 +73,7 @@ func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
 func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 	return catalog.VersionSummary{
 		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
-		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History, TagsID: r.GetTagsID(),
+		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History, TagsID: r.GetTagsID(), Lock: r.Lock,
 	}
 }
 
@@ -81,12 +84,13 @@ func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
 
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
-	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 {
+	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 &&
+		r.Lock == (objectlock.Lock{}) {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
-		r.HasManifest, r.Hint, r.History, r.Tags, r.TagsChangedAt,
+		r.HasManifest, r.Hint, r.Lock, r.History, r.Tags, r.TagsChangedAt,
 	}), nil
 }
 
@@ -101,5 +105,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
 	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
+	r.Lock = stored.Lock
 	return err
 }

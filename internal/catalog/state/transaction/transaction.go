@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
@@ -23,6 +24,7 @@ type Transaction struct {
 	OnRead          func(*catalog.AuditRecord, catalog.CallID)
 	Batch           *pebble.Batch
 	LogIndex        uint64
+	ConfirmedTime   objectlock.Time   // that of commands.Command
 	Request         *commands.Request // nil for the leader's own commands
 	Result          commands.Result
 	IsClusterEdited bool
