@@ -1,11 +1,12 @@
 package server
 
 import (
-	"context"
 	"errors"
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
 // A process that exits releases its PID file before its other locks and its sockets. On a busy
@@ -31,6 +32,6 @@ const keepAliveIdleTime = 200 * time.Second
 
 func openListener(address string) (net.Listener, error) {
 	settings := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime}}
-	listener, err := acquireResource(func() (net.Listener, error) { return settings.Listen(context.Background(), "tcp", address) })
+	listener, err := acquireResource(func() (net.Listener, error) { return rawtcp.Listen(settings, address) })
 	return reservingListener{listener}, err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/wait"
@@ -50,17 +51,25 @@ func (c *Client) getStallFactor() int {
 }
 
 // newDialContext returns a context whose cause matches ErrNoAnswer once the dial has timed out.
-func (c *Client) newDialContext() (context.Context, context.CancelFunc) {
+func (c *Client) newDialContext() (_ context.Context, restartTimeout func(), _ context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(c.ctx)
-	go func() {
-		for periodCount := 1; wait.Sleep(ctx, c.options.StallTimeout) == nil; periodCount++ {
-			// A lab's callers repeat their calls, and a new dial escapes the backoff of this one.
-			if periodCount >= c.getStallFactor() || !c.options.Credentials.GetSelf().IsServer() {
-				cancel(fmt.Errorf("%w to a dial within %s", ErrNoAnswer, time.Duration(periodCount)*c.options.StallTimeout))
-			}
+	var periodCount atomic.Int64
+	var timer *time.Timer
+	// The timer starts after the assignment, which its function reads.
+	timer = time.AfterFunc(time.Hour, func() {
+		// A lab's callers repeat their calls, and a new dial escapes the backoff of this one.
+		if count := int(periodCount.Add(1)); count >= c.getStallFactor() || !c.options.Credentials.GetSelf().IsServer() {
+			cancel(fmt.Errorf("%w to a dial within %s", ErrNoAnswer, time.Duration(count)*c.options.StallTimeout))
+		} else if ctx.Err() == nil {
+			timer.Reset(c.options.StallTimeout)
 		}
-	}()
-	return ctx, func() { cancel(nil) }
+	})
+	restartTimeout = func() { timer.Reset(c.options.StallTimeout) }
+	restartTimeout()
+	return ctx, restartTimeout, func() {
+		cancel(nil)
+		timer.Stop()
+	}
 }
 
 // checkHealth pings a silent server from which a frame is expected, closes a stalled, idle or revoked connection,

@@ -10,6 +10,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -84,7 +85,7 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, cancel := client.newDialContext()
+	ctx, restartTimeout, cancel := client.newDialContext()
 	defer cancel()
 	startTime := wait.GetMonotonicTime()
 	rawConn, err := client.options.Dial(ctx, client.getHolder(server), address)
@@ -99,10 +100,16 @@ func (c *clientConnection) dial() (*tls.Conn, *identity.Peer, error) {
 	// so a renewal of this process's certificate, or the retirement of a CA, needs another key.
 	credentials := client.options.Credentials
 	config.ServerName = fmt.Sprintf("%s.%d.%d.%s", server, credentials.GetSelf().Serial, len(credentials.GetConfig().Authorities), config.ServerName)
-	conn := tls.Client(newSocket(rawConn), config)
+	socket := newSocket(rawConn)
+	// A client that is short of cores needs much of the timeout to send its first flight. A new dial would repeat that work.
+	socket.beforeRead = sync.OnceFunc(restartTimeout)
+	conn := tls.Client(socket, config)
 	peer, err := authenticatePeer(ctx, conn, credentials)
 	if err == nil && isPreviousServer(conn, credentials, peer) && hasUpgradeEnded(credentials) {
 		err = errOutdatedServer
+	}
+	if err == nil && c.sender.getQueuedSize() == 0 {
+		err = socket.writeHeldRecords()
 	}
 	if err != nil {
 		_ = rawConn.Close()

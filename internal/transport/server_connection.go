@@ -88,7 +88,7 @@ func (c *serverConnection) serve() {
 	ctx, cancel := context.WithTimeout(c.ctx, c.server.options.StallTimeout)
 	defer cancel()
 	c.socket.handshake = &handshakeSlot{ctx: ctx, server: c.server}
-	err := conn.HandshakeContext(ctx)
+	err := runHandshake(ctx, conn)
 	c.socket.handshake.release()
 	if c.socket.handshake = nil; err == nil && conn.ConnectionState().NegotiatedProtocol == renewalProtocolName {
 		c.server.serveRenewal(ctx, conn)

@@ -41,6 +41,8 @@ type socket struct {
 	progress   progressReporter
 	// handshake is set during the handshake of an accepted connection.
 	handshake *handshakeSlot
+	// isHandshaking makes Write collect in batch.heldRecords, which the next read from the kernel sends.
+	isHandshaking bool
 
 	batch recordBatch
 	// unsent holds what tryFlush could not write. It belongs to whoever runs the flush.
@@ -129,7 +131,11 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 	if s.beforeRead != nil {
 		s.beforeRead()
 	}
-	s.handshake.release()
+	if s.handshake.release(); s.isHandshaking {
+		if err := s.writeHeldRecords(); err != nil {
+			return 0, err
+		}
+	}
 	size, err := s.Conn.Read(destination)
 	if s.handshake != nil && size > 0 && destination[0] == originQueryMarker && s.readCount.Load() == 0 {
 		return 0, originQuery(slices.Clone(destination[:size]))
@@ -147,14 +153,29 @@ func (s *socket) readFromKernel(destination []byte) (int, error) {
 
 func (s *socket) getReadTime() time.Duration { return time.Duration(s.readTime.Load()) }
 
-// Write sends records directly during the handshake. Afterwards it only collects them for flush.
+// Write collects records for flush. Between the handshake and the start of the sender, it sends them.
 func (s *socket) Write(records []byte) (int, error) {
+	if s.isHandshaking {
+		s.batch.heldRecords = append(s.batch.heldRecords, records...)
+		return len(records), nil
+	}
 	if !s.batch.isEnabled {
-		s.handshake.release()
+		if err := s.writeHeldRecords(); err != nil {
+			return 0, err
+		}
 		return s.Conn.Write(records)
 	}
 	s.byteCount.Add(int64(len(records)))
 	return s.batch.append(records)
+}
+
+// writeHeldRecords must precede the start of the sender.
+func (s *socket) writeHeldRecords() (err error) {
+	if records := s.batch.heldRecords; records != nil {
+		s.batch.heldRecords = nil
+		_, err = s.Conn.Write(records)
+	}
+	return err
 }
 
 // flush writes the collected records. One goroutine at a time may call it.
@@ -194,6 +215,8 @@ type recordBatch struct {
 	isEnabled bool // set once, after the handshake
 	mutex     sync.Mutex
 	records   *buffer.Buffer
+	// heldRecords is the last flight of the handshake: a client's certificate, or a server's session ticket. It starts the first batch.
+	heldRecords []byte
 }
 
 // reserve makes room for size more bytes.
@@ -205,7 +228,10 @@ func (b *recordBatch) reserve(size int) {
 
 func (b *recordBatch) growLocked(size int) {
 	existing := b.records.GetBytes()
-	if cap(existing)-len(existing) >= size {
+	if b.heldRecords != nil {
+		existing, b.heldRecords = slices.Clip(b.heldRecords), nil
+	}
+	if cap(existing)-len(existing) >= max(size, 1) {
 		return
 	}
 	grown := buffer.Get(len(existing) + size)

@@ -15,10 +15,21 @@ func configureTLS(config *tls.Config) *tls.Config {
 	return config
 }
 
+// runHandshake holds back the last flight of a successful handshake, so that it shares a packet with the first message.
+func runHandshake(ctx context.Context, conn *tls.Conn) error {
+	socket := conn.NetConn().(*socket)
+	socket.isHandshaking = true
+	err := conn.HandshakeContext(ctx)
+	if socket.isHandshaking = false; err != nil {
+		_ = socket.writeHeldRecords() // They end with the alert.
+	}
+	return err
+}
+
 // authenticatePeer completes the handshake and returns the verified peer. It checks revocation and
 // expiry itself, because a resumed session presents no certificate.
 func authenticatePeer(ctx context.Context, conn *tls.Conn, credentials *identity.Credentials) (*identity.Peer, error) {
-	if err := conn.HandshakeContext(ctx); err != nil {
+	if err := runHandshake(ctx, conn); err != nil {
 		return nil, err
 	}
 	state := conn.ConnectionState()

@@ -23,6 +23,7 @@ type TryWriter interface {
 // Dial connects to address, without TCP keep-alive probes.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: func(_, _ string, socket syscall.RawConn) error {
+		DelayAcknowledgements(socket)
 		return fdlimit.CheckSocket(socket, fdlimit.OwnWork)
 	}}
 	conn, err := dialer.DialContext(ctx, "tcp", address)
@@ -30,5 +31,21 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 		fdlimit.RecordDialError(err)
 		return nil, err
 	}
+	// The end of TCP's handshake has reset the option.
+	if socket, err := conn.(*net.TCPConn).SyscallConn(); err == nil {
+		DelayAcknowledgements(socket)
+	}
 	return Wrap(conn), nil
+}
+
+// Listen opens a TCP listener with settings.
+func Listen(settings net.ListenConfig, address string) (net.Listener, error) {
+	listener, err := settings.Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if socket, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
+		DelayAcknowledgements(socket)
+	}
+	return listener, nil
 }
