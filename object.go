@@ -24,7 +24,7 @@ type PinOptions struct {
 	// Offset and Length are those of PinnedVersion.NewRangeReader, except that a negative Offset counts from the end.
 	Offset, Length int64
 	// SelectPrefetch, if set, replaces them for the fetch beside the lookup; a length of 0 fetches nothing.
-	// lastSeen may have been overwritten or deleted since.
+	// It must not block. lastSeen may have been overwritten or deleted since.
 	SelectPrefetch func(lastSeen ObjectInfo) (offset, length int64)
 }
 
@@ -35,7 +35,7 @@ func (c *Client) OpenObject(ctx context.Context, bucket, key string) (*Object, e
 
 // OpenVersion is OpenObject for the version that options selects.
 func (c *Client) OpenVersion(ctx context.Context, bucket, key string, options LookupOptions) (*Object, error) {
-	version, err := c.pinVersion(ctx, bucket, key, options, c.versions.Find(bucket, key).Version, catalog.PartSelection{})
+	version, err := c.pinVersion(ctx, bucket, key, options, c.versions.Find(bucket, key).Version, catalog.PartSelection{}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +54,8 @@ func (c *Client) OpenVersion(ctx context.Context, bucket, key string, options Lo
 // PinVersion pins a version of key with one linearizable lookup, whose cost does not depend on the number
 // of parts. ctx governs the result's ReadAt calls and how long it stays pinned. The caller must close it.
 //
-// If this client has read key recently, it fetches the expected range of that version during the lookup. A first
-// NewRangeReader for that range gets those bytes, but only if the lookup has returned the same version.
+// During the lookup it fetches the expected range: of the version that this client has read recently, or else of the one that the
+// nearest voter names. A first NewRangeReader for that range gets those bytes, but only if the lookup has returned the same version.
 func (c *Client) PinVersion(ctx context.Context, bucket, key string, options PinOptions) (*PinnedVersion, error) {
 	cached := c.versions.Find(bucket, key)
 	var prefetch *download.Reader
@@ -66,7 +66,13 @@ func (c *Client) PinVersion(ctx context.Context, bucket, key string, options Pin
 	if options.Length < 0 {
 		parts.Range.Length = openEndedLookupBytes
 	}
-	version, err := c.pinVersion(ctx, bucket, key, options.LookupOptions, cached.Version, parts)
+	var prefetchFirstAnswer func(*download.Version, catalog.VersionSummary)
+	if cached.Version == nil && !options.MetadataOnly && c.CanRead(bucket) {
+		prefetchFirstAnswer = func(first *download.Version, summary catalog.VersionSummary) {
+			cached.Version, prefetch = first, options.startPrefetch(first, newObjectInfo(bucket, key, summary))
+		}
+	}
+	version, err := c.pinVersion(ctx, bucket, key, options.LookupOptions, cached.Version, parts, prefetchFirstAnswer)
 	if err == nil && version.version == cached.Version {
 		version.prefetch = prefetch
 	} else {
@@ -89,9 +95,11 @@ func (o PinOptions) startPrefetch(version *download.Version, lastSeen ObjectInfo
 	return version.Prefetch(offset, length, isEager)
 }
 
-// pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID.
+// pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID. observeFirst, unless nil, gets
+// the first voter's version, which is reused only if the lookup returns that very answer.
 func (c *Client) pinVersion(
 	ctx context.Context, bucket, key string, options LookupOptions, cached *download.Version, parts catalog.PartSelection,
+	observeFirst func(*download.Version, catalog.VersionSummary),
 ) (*PinnedVersion, error) {
 	c.cluster.Catalog.PrefetchMap()
 	if cached != nil && cached.HasCurrentParts(parts) {
@@ -101,12 +109,25 @@ func (c *Client) pinVersion(
 	if options.MetadataOnly {
 		request.Purpose = catalog.LookupForMetadata
 	}
-	record, err := c.lookUpVersion(c.dialer.StartDials(ctx, bucket, key), request)
+	var firstRecord *catalog.Version
+	var first *download.Version
+	record, err := c.lookUpVersion(c.dialer.StartDials(ctx, bucket, key, func(record *catalog.Version) {
+		if observeFirst == nil || first != nil {
+			return
+		}
+		if first, _ = c.downloader.OpenVersion(bucket, key, record); first != nil {
+			firstRecord = record
+			observeFirst(first, record.GetSelectedSummary())
+		}
+	}), request)
 	if err != nil {
 		if !errcode.IsRetryable(err) && ctx.Err() == nil {
 			c.versions.Remove(bucket, key)
 		}
 		return nil, err
+	}
+	if record == firstRecord {
+		cached = first
 	}
 	version, err := c.versions.Open(bucket, key, record, cached)
 	if err != nil {

@@ -15,8 +15,12 @@ const NoZone = -1
 type Client struct {
 	Common
 	// Zone is where the client runs, or NoZone.
-	Zone    int     `toml:"zone"`
-	Gateway Gateway `toml:"gateway"`
+	Zone int `toml:"zone"`
+	// PlacesByDirectory puts the files of one directory on one placement, so a reader of many of them opens 75 connections instead of
+	// up to 600. It is off because an eighth of the disks then stores and serves each directory. Turn it on for the writers and
+	// readers of many small directories, or of small files. See journal/decisions/many-clients.md.
+	PlacesByDirectory bool    `toml:"place_by_directory"`
+	Gateway           Gateway `toml:"gateway"`
 
 	// DialContext, if not nil, replaces the TCP dialer.
 	DialContext func(ctx context.Context, network, address string) (net.Conn, error) `toml:"-"`

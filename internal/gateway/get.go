@@ -166,7 +166,7 @@ func (g *Gateway) selectPrefetch(r *request, lastSeen coset.ObjectInfo) (offset,
 		return 0, 0
 	}
 	d := download{gateway: g, request: r, info: lastSeen, remaining: selected.Range}
-	if d.takeCachedBlock(); d.remaining.Length == 0 || d.reserveMemory() != nil {
+	if d.takeCachedBlock(); d.remaining.Length == 0 || r.reservation.Budget.HasWaiters() || d.reserveMemory() != nil {
 		return 0, 0
 	}
 	return d.remaining.Offset, d.getReadLength()

@@ -96,3 +96,42 @@ func TestWrongPlacementHintsAreReplaced(t *testing.T) {
 		}
 	})
 }
+
+func TestFirstReadFetchesBeforeTheQuorumHasAnswered(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.WaitUntilHealthy()
+		objects := clienttest.PutObjects(t, clienttest.Open(t, cluster, coset.Options{}), "key", 4, 20_000)
+		cluster.SetZoneLinks(memnet.Link{Delay: roundTrip / 2})
+		time.Sleep(2 * time.Second)
+		reader := openCountingClient(t, cluster.NewLab(clustertest.LabOptions{Zone: new(2)}))
+		for index := range len(objects) {
+			key := fmt.Sprint("key", index)
+			roundTripCount, _ := reader.measureOperation(t, "get "+key, func() { clienttest.RequireData(t, reader.Client, key, objects[key]) })
+			if index > 0 {
+				assert.Equal(t, 1, roundTripCount, "with open connections")
+			}
+		}
+	})
+}
+
+func TestPlacementByDirectoryNeedsTheConnectionsOfOnePlacement(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{GroupCount: 10}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.WaitUntilHealthy()
+		countDials := func(placesByDirectory bool, getKey func(index int) string) int {
+			lab := cluster.NewLab(clustertest.LabOptions{})
+			require.NoError(t, os.WriteFile(lab.ConfigPath, fmt.Appendf(nil, "place_by_directory = %t\n", placesByDirectory), 0o600))
+			client, data := openCountingClient(t, lab), clienttest.GenerateData("small", 100)
+			for index := range 8 {
+				clienttest.PutData(t, client.Client, getKey(index), data)
+				clienttest.RequireData(t, client.Client, getKey(index), data)
+			}
+			return int(client.dialCount.Load())
+		}
+		const placementDialCount = 75 + 10
+		assert.LessOrEqual(t, countDials(true, func(index int) string { return fmt.Sprint("cohort/sample/", index) }), placementDialCount)
+		assert.Greater(t, countDials(true, func(index int) string { return fmt.Sprint("cohort/", index, "/file") }), placementDialCount)
+		assert.Greater(t, countDials(false, func(index int) string { return fmt.Sprint("cohort/other/", index) }), placementDialCount)
+	})
+}

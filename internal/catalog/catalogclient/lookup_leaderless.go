@@ -45,9 +45,9 @@ type leaderlessLookup struct {
 	pendingCount int
 	// replyCount counts the answers and refusals of voters that were reached.
 	replyCount, answerCount int
-	// observePlacement is that of WithPlacementObserver, until it has been called.
-	observePlacement func(topology.PlacementID)
-	answers          quorum.ReadQuorum[lookupOutcome]
+	// observeVersion is that of WithVersionObserver, until it has been called.
+	observeVersion func(*catalog.Version)
+	answers        quorum.ReadQuorum[lookupOutcome]
 	// decision is the quorum's answer once agreeingVoters is not empty.
 	decision       lookupOutcome
 	agreeingVoters []topology.ServerID
@@ -63,12 +63,12 @@ const (
 	versionTag
 )
 
-type placementObserverKey struct{}
+type versionObserverKey struct{}
 
-// WithPlacementObserver returns a context whose lookups pass the placement in their first answer to observe, which must not
-// block. No quorum has confirmed that placement.
-func WithPlacementObserver(ctx context.Context, observe func(topology.PlacementID)) context.Context {
-	return context.WithValue(ctx, placementObserverKey{}, observe)
+// WithVersionObserver returns a context whose lookups pass the first version that a voter sends to observe, on the caller's goroutine.
+// observe must not block or change it. No quorum has confirmed that version. If one does, the lookup returns the same pointer.
+func WithVersionObserver(ctx context.Context, observe func(*catalog.Version)) context.Context {
+	return context.WithValue(ctx, versionObserverKey{}, observe)
 }
 
 // countLookupVoters returns the number of voters that a lookup asks at first.
@@ -80,7 +80,7 @@ func countLookupVoters(voterCount int) int {
 func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
 	startTime, timeout := time.Now(), time.NewTimer(leaderlessTimeout)
 	defer timeout.Stop()
-	l.observePlacement, _ = ctx.Value(placementObserverKey{}).(func(topology.PlacementID))
+	l.observeVersion, _ = ctx.Value(versionObserverKey{}).(func(*catalog.Version))
 	voters := l.client.getVoters()
 	l.body, l.unasked = l.client.encodeRequestBody(ctx), l.client.listVotersNearestFirst()
 	l.done = make(chan *transport.Call, len(l.unasked)+3)
@@ -194,9 +194,9 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	}
 	if reply.Value.Version != nil {
 		l.versions = append(l.versions, reply.Value.Version)
-		if l.observePlacement != nil && !reply.Value.Version.IsDeleteMarker {
-			l.observePlacement(reply.Value.Version.Head.Placement)
-			l.observePlacement = nil
+		if l.observeVersion != nil && !reply.Value.Version.IsDeleteMarker {
+			l.observeVersion(reply.Value.Version)
+			l.observeVersion = nil
 		}
 	}
 	if l.agreeingVoters == nil {

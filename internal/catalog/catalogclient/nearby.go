@@ -24,12 +24,12 @@ func (c *Client) classifyDistance(voter topology.ServerID, load transport.Load) 
 	return group.Zone == c.zone, group.Zone != c.zone
 }
 
-// HasNearbyVoter reports whether a responsive voter is in the client's own site.
+// HasNearbyVoter reports whether a voter in the client's own site answers much sooner than a distant one could. On a hard disk it does not.
 func (c *Client) HasNearbyVoter() bool {
 	return slices.ContainsFunc(c.getVoters(), func(voter topology.ServerID) bool {
 		load := c.transport.GetLoad(voter)
 		isNearby, _ := c.classifyDistance(voter, load)
-		return isNearby && !c.isSuspect(voter, load)
+		return isNearby && load.Latency <= 2*nearbyRoundTrip && !c.isSuspect(voter, load)
 	})
 }
 

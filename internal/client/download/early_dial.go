@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
@@ -38,7 +39,8 @@ func NewEarlyDialer(cluster *session.Session, zone int) *EarlyDialer {
 
 // StartDials returns the context for a lookup of key. It dials the placement that the first voter names, before the quorum has
 // answered. If no voter is near enough for that to save time, it dials the placement of the key at once.
-func (d *EarlyDialer) StartDials(ctx context.Context, bucket, key string) context.Context {
+// observe is that of catalogclient.WithVersionObserver.
+func (d *EarlyDialer) StartDials(ctx context.Context, bucket, key string, observe func(*catalog.Version)) context.Context {
 	var guess *topology.Placement
 	if !d.cluster.Catalog.HasNearbyVoter() {
 		if guess = d.cluster.GuessPlacement(bucket, key); d.missCount.Load() < maxGuessMissCount {
@@ -46,7 +48,9 @@ func (d *EarlyDialer) StartDials(ctx context.Context, bucket, key string) contex
 			d.cluster.DialPlacement(guess, d.getShares())
 		}
 	}
-	return catalogclient.WithPlacementObserver(ctx, func(id topology.PlacementID) {
+	return catalogclient.WithVersionObserver(ctx, func(record *catalog.Version) {
+		observe(record)
+		id := record.Head.Placement
 		if guess != nil && guess.ID == id {
 			d.missCount.Store(0)
 		} else if guess != nil {

@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"os"
+	"path"
 	"sync"
 	"time"
 
@@ -41,10 +42,18 @@ type placementUse struct {
 	dialed    mrlrc.ShareSet
 }
 
+// GetPlacementSeed returns the seed by which this client ranks the placements for key.
+func (s *Session) GetPlacementSeed(bucket, key string) uint64 {
+	if s.placesByDirectory {
+		key, _ = path.Split(key)
+	}
+	return topology.HashKey(bucket, key)
+}
+
 // GuessPlacement returns the placement that a write of key prefers, or nil. It contacts no server.
 func (s *Session) GuessPlacement(bucket, key string) *topology.Placement {
 	placements := s.listLastPlacements()
-	ranked := topology.RankPlacements(placements, topology.HashKey(bucket, key))
+	ranked := topology.RankPlacements(placements, s.GetPlacementSeed(bucket, key))
 	if len(ranked) == 0 {
 		return nil
 	}

@@ -19,7 +19,8 @@ type Session struct {
 	Transport   *transport.Client
 	Catalog     *catalogclient.Client
 
-	hints placementHints
+	hints             placementHints
+	placesByDirectory bool
 }
 
 // Open loads the credentials. Connections are made on first use. The caller must call Close.
@@ -35,7 +36,8 @@ func Open(client config.Client) (*Session, error) {
 	connections := transport.NewClient(transport.ClientOptions{Credentials: credentials, Dial: dial})
 	return &Session{
 		Credentials: credentials, Transport: connections, Catalog: catalogclient.NewClientInZone(connections, credentials, client.Zone),
-		hints: placementHints{path: client.SignedConfigFile + placementsFileSuffix, uses: map[topology.PlacementID]placementUse{}},
+		hints:             placementHints{path: client.SignedConfigFile + placementsFileSuffix, uses: map[topology.PlacementID]placementUse{}},
+		placesByDirectory: client.PlacesByDirectory,
 	}, nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"github.com/tinmoor/coset/internal/client/window"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/shareapi"
-	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -63,7 +62,7 @@ type extent struct {
 
 func (w *extentWriter) newExtent(deadline *writestate.Deadline) (*extent, error) {
 	u := w.uploader
-	target, err := u.selectTarget(w.ctx, topology.HashKey(w.request.Bucket, w.request.Binding.Key))
+	target, err := u.selectTarget(w.ctx, u.getPlacementSeed(w.request.Bucket, w.request.Binding.Key))
 	if err != nil {
 		return nil, err
 	}

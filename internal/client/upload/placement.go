@@ -42,7 +42,7 @@ type target struct {
 
 // selectTarget returns a placement with the highest dimension that the cluster's map allows. What this client can reach
 // selects among such placements, and can raise the dimension but never lowers it: the segment would keep it for life.
-// seed, such as topology.HashKey, decides among equally good ones.
+// seed, such as that of the key, decides among equally good ones.
 func (u *Uploader) selectTarget(ctx context.Context, seed uint64) (target, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
 	defer cancel()

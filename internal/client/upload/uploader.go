@@ -25,9 +25,10 @@ import (
 // Uploader holds what the writes of one client share. It is safe for concurrent use.
 type Uploader struct {
 	*transfer.Engine
-	catalog     *catalogclient.Client
-	credentials *identity.Credentials
-	entropy     entropy.Source
+	catalog          *catalogclient.Client
+	credentials      *identity.Credentials
+	entropy          entropy.Source
+	getPlacementSeed func(bucket, key string) uint64
 
 	writeGroups writeGroups
 	// uploads holds the state of the latest multipart uploads.
@@ -57,7 +58,7 @@ func NewUploader(engine *transfer.Engine, cluster *session.Session, source entro
 	closing, cancel := context.WithCancel(context.Background())
 	return &Uploader{
 		uploads: uploads, closing: closing, close: cancel,
-		Engine: engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source,
+		Engine: engine, catalog: cluster.Catalog, credentials: cluster.Credentials, entropy: source, getPlacementSeed: cluster.GetPlacementSeed,
 		unwritableUntil: map[topology.ServerID]time.Duration{},
 	}
 }

@@ -105,7 +105,7 @@ func (u *Uploader) findFinalError(ctx context.Context, deadline *writestate.Dead
 // runAttempt stores and commits the segment once. The attempt is nil if it has not used the input.
 func (u *Uploader) runAttempt(ctx context.Context, in *input, request *WriteRequest, deadline *writestate.Deadline, canGroup bool) (*attempt, error) {
 	startTime := wait.GetMonotonicTime()
-	target, err := u.selectGroupedTarget(ctx, canGroup, topology.HashKey(request.Bucket, request.Binding.Key))
+	target, err := u.selectGroupedTarget(ctx, canGroup, u.getPlacementSeed(request.Bucket, request.Binding.Key))
 	if err != nil {
 		return nil, err
 	}
