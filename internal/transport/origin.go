@@ -152,7 +152,7 @@ func (c *Client) askOrigin(connectionCtx context.Context, machine topology.Serve
 	if err != nil {
 		return err
 	}
-	ctx, cancel := c.newDialContext()
+	ctx, _, cancel := c.newDialContext()
 	defer cancel()
 	defer context.AfterFunc(connectionCtx, cancel)()
 	conn, err := c.options.Dial(ctx, machine, address)
