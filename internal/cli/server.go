@@ -36,6 +36,7 @@ func newServerCommand(flags *base.Flags) *cobra.Command {
 
 // runServer serves until a signal arrives or the server fails.
 func runServer(command *cobra.Command, settings config.Server) error {
+	server.LimitHeap(settings)
 	markReady := func() error { return nil }
 	if settings.PIDFile != "" {
 		file, err := pidfile.Acquire(settings.PIDFile)

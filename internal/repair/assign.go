@@ -11,11 +11,9 @@ import (
 )
 
 const (
-	// efficientJobBytes is the size of a global job, per share index. Twice as much would save a tenth of its cycles, but not fit in
-	// the default memory limit with one lane.
+	// efficientJobBytes is the size of a global job, per share index. Twice as much would save a tenth of its cycles, but leave
+	// room for too few jobs in the default memory limit.
 	efficientJobBytes = 4 << 20
-	// maxMemoryPerJobByte exceeds what a participant reserves at one lane and a threshold of 12.
-	maxMemoryPerJobByte = 128
 	// localSizeFactor enlarges a local job, whose dealers send to fewer servers.
 	localSizeFactor = 2
 	// checkSizeFactor enlarges a check, which has about 4,000 messages at any size and holds only the ranges in memory.
@@ -44,18 +42,17 @@ type RoleOptions struct {
 	OmitsRelays bool
 }
 
-// GetJobBytes returns the bytes per share index at which a job is efficient, and fits in memoryLimit with any number of lanes.
-func GetJobBytes(config *topology.Config, plan *Plan, memoryLimit int) int {
-	jobBytes := min(efficientJobBytes, memoryLimit/maxMemoryPerJobByte)
+// GetJobBytes returns the bytes per share index at which a job is efficient. With few lanes it needs too much memory; see GetReservedBytes.
+func GetJobBytes(config *topology.Config, plan *Plan) int {
 	switch {
 	case !config.HasCatalogFormat5():
-		return min(legacyJobBytes, jobBytes)
+		return legacyJobBytes
 	case len(plan.Targets) == 0:
-		return checkSizeFactor * jobBytes
+		return checkSizeFactor * efficientJobBytes
 	case plan.IsLocal():
-		return localSizeFactor * jobBytes
+		return localSizeFactor * efficientJobBytes
 	default:
-		return jobBytes
+		return efficientJobBytes
 	}
 }
 

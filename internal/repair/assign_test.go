@@ -118,10 +118,11 @@ func TestRandomOptionsGiveValidRolesThatFitInMemory(t *testing.T) {
 			Voters: config.InitialVoters, Ordinal: random.IntN(9), Rotation: random.IntN(100), Variation: random.Uint64() % 3,
 			FailureCount: random.IntN(4), MismatchCount: random.IntN(2) * random.IntN(70),
 		}
-		dataBytes := []int{0, 16, 50_000, repair.GetJobBytes(config, &plan, repair.DefaultMemoryLimit) - segment.KeyBlockSize}[random.IntN(4)]
+		dataBytes := []int{0, 16, 50_000, repair.GetJobBytes(config, &plan) - segment.KeyBlockSize}[random.IntN(4)]
 		assigned := requireRoles(t, config, plan, dataBytes, options)
 		require.Equal(t, listRoles(assigned), removeServers(listRoles(assigned), down...))
-		require.LessOrEqual(t, repair.GetReservedBytes(config, &repair.Job{Plan: *assigned}), repair.DefaultMemoryLimit)
+		// The scheduler halves a job that exceeds its window, which ends only if the memory is proportional to the job.
+		require.LessOrEqual(t, repair.GetReservedBytes(config, &repair.Job{Plan: *assigned}), 128*(assigned.KeyBytes+assigned.DataBytes)+64<<10)
 	}
 }
 

@@ -30,9 +30,8 @@ type attempt struct {
 	// participants is the result of Plan.ListParticipants.
 	participants []topology.ServerID
 
-	pacer         *pacer
-	inboxes       [kindCount]*inbox
-	reservedBytes int
+	pacer   *pacer
+	inboxes [kindCount]*inbox
 
 	nonce     Nonce
 	runFilter runFilter
@@ -48,9 +47,10 @@ type attempt struct {
 	holderGroups [][]topology.GroupID
 
 	// The participant's mutex guards the fields below.
-	phase     phase
-	isAborted bool
-	expiry    *time.Timer
+	phase         phase
+	isAborted     bool
+	expiry        *time.Timer
+	reservedBytes int
 }
 
 // phase is the request that an attempt waits for.
@@ -151,6 +151,7 @@ func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, 
 	if err := roles.Wait(); err != nil {
 		return nil, err
 	}
+	a.participant.reduceReservation(a, len(a.ranges.GetBytes())+a.inboxes[KindProjection].getCapacityBytes())
 	outcome := &Outcome{}
 	if a.isChecked() {
 		outcome.Nonce = &a.nonce

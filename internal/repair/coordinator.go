@@ -41,6 +41,8 @@ type Coordinator struct {
 	Client *transport.Client
 	// ObserveWait, if set, receives the waits that participants report. Its calls are not concurrent.
 	ObserveWait func(server topology.ServerID, wait Wait)
+	// ObserveExchangeEnd, if set, is called once the targets have all symbols. From then on, a participant holds only its ranges.
+	ObserveExchangeEnd func()
 
 	isUnpaced bool
 }
@@ -119,9 +121,16 @@ func (c Coordinator) runPhases(ctx context.Context, job *Job, run *RunRequest, p
 	if plan.isLocal {
 		run.Commitments = nil
 	}
-	outcomes, err := c.runPhase(ctx, RunEndpoint.NewMessage(run, nil), participants, plan.members, func(position int, outcome *Outcome) bool {
-		return plan.isLocal ||
-			outcome.Nonce != nil && computeCommitment(run.Job, plan.members[position], *outcome.Nonce) == run.Commitments[position]
+	// The target of a local job replies only when its ranges are stored.
+	senderCount := len(participants) - len(plan.Targets)
+	outcomes, err := c.runPhase(ctx, RunEndpoint.NewMessage(run, nil), participants, plan.members, func(server topology.ServerID, outcome *Outcome) bool {
+		if !slices.Contains(plan.Targets, server) {
+			if senderCount--; senderCount == 0 && c.ObserveExchangeEnd != nil {
+				c.ObserveExchangeEnd()
+			}
+		}
+		position := slices.Index(plan.members, server)
+		return plan.isLocal || position < 0 || outcome.Nonce != nil && computeCommitment(run.Job, server, *outcome.Nonce) == run.Commitments[position]
 	})
 	if err != nil {
 		return err
@@ -131,7 +140,7 @@ func (c Coordinator) runPhases(ctx context.Context, job *Job, run *RunRequest, p
 		for _, outcome := range outcomes {
 			check.Nonces = append(check.Nonces, *outcome.Nonce)
 		}
-		outcomes, err = c.runPhase(ctx, CheckEndpoint.NewMessage(check, nil), plan.members, plan.members, func(_ int, outcome *Outcome) bool {
+		outcomes, err = c.runPhase(ctx, CheckEndpoint.NewMessage(check, nil), plan.members, plan.members, func(_ topology.ServerID, outcome *Outcome) bool {
 			return len(outcome.Projections) >= messageBytes
 		})
 		if err != nil {
@@ -160,9 +169,9 @@ func (p *validPlan) findStoreFailure(outcomes []*Outcome) (err error) {
 	return err
 }
 
-// runPhase sends message, whose reply is an Outcome, to servers. It returns the outcome of each of members, which must satisfy isValid.
+// runPhase sends message, whose reply is an Outcome, to servers. It returns the outcome of each of members, if acceptOutcome accepts all.
 func (c Coordinator) runPhase(ctx context.Context, message transport.Message, servers, members []topology.ServerID,
-	isValid func(position int, outcome *Outcome) bool) ([]*Outcome, error) {
+	acceptOutcome func(topology.ServerID, *Outcome) bool) ([]*Outcome, error) {
 	outcomes := make([]*Outcome, len(members))
 	getMessage := func(topology.ServerID) transport.Message { return message }
 	return outcomes, c.callParticipants(ctx, servers, getMessage, func(call *transport.Call) error {
@@ -177,10 +186,11 @@ func (c Coordinator) runPhase(ctx context.Context, message transport.Message, se
 			c.ObserveWait(call.Server, *outcome.Wait)
 		}
 		outcome.Projections = bytes.Clone(call.Response.Body.GetBytes())
+		if !acceptOutcome(call.Server, outcome) {
+			return &JobError{call.Server, errcode.New(errcode.Unavailable, "the reply lacks the committed nonce or the projections")}
+		}
 		if position := slices.Index(members, call.Server); position >= 0 {
-			if outcomes[position] = outcome; !isValid(position, outcome) {
-				return &JobError{call.Server, errcode.New(errcode.Unavailable, "the reply lacks the committed nonce or the projections")}
-			}
+			outcomes[position] = outcome
 		}
 		return nil
 	})

@@ -274,3 +274,16 @@ func TestRefusedJobHoldsNoParticipant(t *testing.T) {
 	job := newWholeShareJob(plan, fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers))
 	require.Equal(t, fullServer, requireFailure(t, fleet, job, errcode.ErrOverloaded))
 }
+
+func TestJobsAndRequestsShareOneMemoryLimit(t *testing.T) {
+	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+	plan := newGlobalPlan(fleet.Config)
+	written, server := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers), fleet.Nodes[plan.Helpers[0]].Server
+	// The rest of the limit for Background requests holds a Prepare, but no ranges with it.
+	const heldBytes = repair.DefaultMemoryLimit/8*6 - 34<<10
+	require.True(t, server.ReserveMemory(heldBytes))
+	require.Equal(t, plan.Helpers[0], requireFailure(t, fleet, newWholeShareJob(plan, written), errcode.ErrOverloaded))
+	require.Zero(t, server.GetStats().RefusalCount)
+	server.ReleaseMemory(heldBytes)
+	require.NoError(t, repair.Coordinator{Client: fleet.Nodes[getServer(0, 0)].Client}.RunJob(t.Context(), newWholeShareJob(plan, written)))
+}

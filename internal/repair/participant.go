@@ -41,9 +41,13 @@ type Options struct {
 	WaitForDiskRegistration func(context.Context) error
 	// Throttle paces the work. Nil means no limit.
 	Throttle Throttle
-	// MemoryLimit limits the buffers of all jobs, in bytes. Further jobs get errcode.ErrOverloaded.
+	// MemoryLimit is the MaxRequestMemory of Server, which the buffers of all jobs share with its requests. A job beyond it, or beyond
+	// GetJobMemoryLimit, gets errcode.ErrOverloaded.
 	MemoryLimit int
 }
+
+// GetJobMemoryLimit returns the part of Options.MemoryLimit that jobs may reserve. It leaves room for their messages in transit.
+func GetJobMemoryLimit(memoryLimit int) int { return memoryLimit / 8 * 5 }
 
 // Participant performs one server's roles in repair jobs: dealer, helper, witness, processing node, target and verifier.
 // It has no goroutine of its own; closing Options.Server ends its work.
@@ -91,9 +95,9 @@ func (p *Participant) handlePrepare(ctx context.Context, peer *identity.Peer, jo
 	if p.attempts[a.id] != nil {
 		return nil, errcode.New(errcode.Exists, "repair job %s is already prepared", a.id)
 	}
-	limit := p.options.MemoryLimit
-	if len(p.attempts) >= maxJobCount || a.reservedBytes > limit-p.reservedBytes {
-		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of the %d bytes of memory_limit",
+	limit := GetJobMemoryLimit(p.options.MemoryLimit)
+	if len(p.attempts) >= maxJobCount || a.reservedBytes > limit-p.reservedBytes || !p.options.Server.ReserveMemory(a.reservedBytes) {
+		return nil, errcode.New(errcode.Overloaded, "repair job needs %d bytes; %d jobs hold %d of the %d bytes that memory_limit allows them, and share those with requests",
 			a.reservedBytes, len(p.attempts), p.reservedBytes, limit)
 	}
 	p.attempts[a.id] = a
@@ -221,11 +225,20 @@ func (p *Participant) abortAttempt(a *attempt) {
 
 func (p *Participant) removeAttempt(a *attempt) {
 	a.eraseSecrets()
+	p.reduceReservation(a, 0)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	a.expiry.Stop()
 	delete(p.attempts, a.id)
-	p.reservedBytes -= a.reservedBytes
+}
+
+// reduceReservation releases what an attempt has reserved beyond byteCount.
+func (p *Participant) reduceReservation(a *attempt, byteCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	releasedBytes := max(0, a.reservedBytes-byteCount)
+	a.reservedBytes, p.reservedBytes = a.reservedBytes-releasedBytes, p.reservedBytes-releasedBytes
+	p.options.Server.ReleaseMemory(releasedBytes)
 }
 
 func (p *Participant) handleDelivery(_ context.Context, request *transport.Request) (transport.Response, error) {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -10,15 +11,23 @@ import (
 	"github.com/tinmoor/coset/internal/repair/planner"
 )
 
+// The windows are fractions of repair.GetJobMemoryLimit. A target can be in one of each kind.
 const (
-	// windowFraction is the part of the participants' memory limit that a window has. The rest is for the jobs of other groups, and for checks.
-	windowFraction = 0.75
-	// maxRunningJobCount is the number of jobs that fit in a window.
-	maxRunningJobCount = 64
+	// exchangeFraction is for the jobs whose participants still exchange symbols, which take 3 to 10 times the bytes of the ranges.
+	exchangeFraction = 0.5
+	// rangeFraction is for the ranges of all running jobs of a rebuild, most of which may wait for the targets' group commit.
+	rangeFraction = 0.3
+	// checkFraction is for checks, whose members hold only their ranges.
+	checkFraction = 0.3
+)
+
+const (
+	// A window holds at least minRunningJobCount jobs, so that disks and links work at once, and at most maxRunningJobCount.
+	minRunningJobCount, maxRunningJobCount = 3, 64
 	// The global jobs of a group's placements share only their targets. These hold targetMemoryPerByte times a job's bytes, or with
 	// few lanes what the busiest participant does over globalWeightDivisor.
 	targetMemoryPerByte, globalWeightDivisor = 3, 4
-	// Under the operator's limit a job has the bytes of one second, and at least minLimitedJobBytes per share index.
+	// Under the operator's limit a job has the bytes of one second. No limit reduces a job below minLimitedJobBytes per share index.
 	minLimitedJobBytes = 96 << 10
 )
 
@@ -28,15 +37,44 @@ type window struct {
 	semaphore *semaphore.Weighted
 }
 
-func newWindow(memoryLimit int) *window {
-	capacity := int64(windowFraction * float64(memoryLimit))
+func newWindow(memoryLimit int, fraction float64) *window {
+	capacity := int64(fraction * float64(repair.GetJobMemoryLimit(memoryLimit)))
 	return &window{capacity: capacity, semaphore: semaphore.NewWeighted(capacity)}
 }
 
-// acquireBytes returns a function that ends the reservation.
-func (w *window) acquireBytes(ctx context.Context, byteCount int64) (release func(), err error) {
-	byteCount = min(max(byteCount, w.capacity/maxRunningJobCount), w.capacity)
-	return func() { w.semaphore.Release(byteCount) }, w.semaphore.Acquire(ctx, byteCount)
+// windowPart is the bytes that one job needs of a window.
+type windowPart struct {
+	window    *window
+	byteCount int64
+}
+
+// acquireParts returns a function that releases all of parts. It may be called again.
+func acquireParts(ctx context.Context, parts ...windowPart) (release func(), err error) {
+	if len(parts) == 0 {
+		return func() {}, nil
+	}
+	w := parts[0].window
+	byteCount := min(max(parts[0].byteCount, w.capacity/maxRunningJobCount), w.capacity)
+	if err := w.semaphore.Acquire(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	releaseOthers, err := acquireParts(ctx, parts[1:]...)
+	if err != nil {
+		w.semaphore.Release(byteCount)
+		return nil, err
+	}
+	return sync.OnceFunc(func() { w.semaphore.Release(byteCount); releaseOthers() }), nil
+}
+
+// admission holds a job's parts of the windows.
+type admission struct {
+	// releaseExchange releases those that the job needs only while its participants exchange symbols.
+	releaseExchange, releaseRanges func()
+}
+
+func (a admission) releaseAll() {
+	a.releaseExchange()
+	a.releaseRanges()
 }
 
 // getCrashLimitBytes returns the limit of the run's crashWindow, or 0. A local job depends on few servers of other groups, and on all of its own.
@@ -49,7 +87,10 @@ func (s *Scheduler) getCrashLimitBytes(run *batchRun) (limitBytes int64) {
 
 // getJobBytes returns the bytes per share index of the run's next job.
 func (s *Scheduler) getJobBytes(run *batchRun) int64 {
-	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: run.Targets}, s.options.MemoryLimit))
+	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: run.Targets}))
+	if run.memoryPerByte > 0 {
+		jobBytes = min(jobBytes, max(minLimitedJobBytes, int64(float64(run.stream.window.capacity/minRunningJobCount)/run.memoryPerByte)))
+	}
 	if rate := s.getLimits().BytesPerSecond; rate > 0 {
 		jobBytes = min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(run.Targets)))))
 	}
@@ -72,27 +113,33 @@ func (s *Scheduler) waitForLimits(ctx context.Context, rebuiltBytes int64) error
 	return err
 }
 
-// admitJob waits for the operator's limits, and for room in the windows of the run's stream and, for a rebuild, of the group.
-func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64) (release func(), err error) {
+// admitJob waits for the operator's limits, and for room in the windows of the run's stream and of the group.
+func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64) (admitted admission, err error) {
 	if err := s.waitForLimits(ctx, byteCount*int64(max(1, len(run.Targets)))); err != nil {
-		return nil, err
+		return admitted, err
 	}
 	memoryBytes := int64(run.memoryPerByte * float64(byteCount))
-	if run.IsLocal() {
-		return s.window.acquireBytes(ctx, memoryBytes)
-	}
-	streamBytes := memoryBytes
+	streamPart := windowPart{run.stream.window, memoryBytes}
 	if limitBytes := s.getCrashLimitBytes(run); limitBytes > 0 {
-		streamBytes = max(streamBytes, run.stream.window.capacity*byteCount/limitBytes)
+		streamPart.byteCount = max(memoryBytes, run.stream.window.capacity*byteCount/limitBytes)
 	}
-	releaseStream, err := run.stream.window.acquireBytes(ctx, streamBytes)
-	if err != nil || run.Kind != planner.Rebuild {
-		return releaseStream, err
+	exchangeParts, rangeParts := []windowPart{streamPart}, []windowPart{{s.rangeWindow, byteCount}}
+	switch {
+	case run.IsLocal():
+		exchangeParts = []windowPart{{s.exchangeWindow, memoryBytes}}
+	case run.Kind == planner.Rebuild:
+		exchangeParts = append(exchangeParts, windowPart{s.exchangeWindow, max(memoryBytes/globalWeightDivisor, targetMemoryPerByte*byteCount)})
+	case run.Kind == planner.Check && run.FollowsRebuild:
+		exchangeParts, rangeParts = nil, []windowPart{streamPart, {s.verificationWindow, memoryBytes}}
+	default:
+		// These jobs have the lowest priority, so they must not hold a window of the group.
+		exchangeParts, rangeParts = nil, []windowPart{streamPart}
 	}
-	releaseGroup, err := s.window.acquireBytes(ctx, max(memoryBytes/globalWeightDivisor, targetMemoryPerByte*byteCount))
-	if err != nil {
-		releaseStream()
-		return nil, err
+	if admitted.releaseExchange, err = acquireParts(ctx, exchangeParts...); err != nil {
+		return admitted, err
 	}
-	return func() { releaseStream(); releaseGroup() }, nil
+	if admitted.releaseRanges, err = acquireParts(ctx, rangeParts...); err != nil {
+		admitted.releaseExchange()
+	}
+	return admitted, err
 }

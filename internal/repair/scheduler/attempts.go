@@ -110,15 +110,35 @@ func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount i
 
 // runJob runs attempts for ranges, from which a rebuild removes the segments that a helper has lost since the probe.
 // job, unless it is nil, is the first attempt. Every other has a new plan, which avoids the servers that failed before.
-func (s *Scheduler) runJob(run *batchRun, ranges *repair.Ranges, job *repair.Job) (err error) {
-	ctx, start, state := run.ctx, time.Now(), &jobState{RetryState: s.getRetryState(run)}
+func (s *Scheduler) runJob(run *batchRun, ranges *repair.Ranges, job *repair.Job, admitted admission) error {
+	return s.runAttempts(run, ranges, job, admitted, &jobState{RetryState: s.getRetryState(run)})
+}
+
+// runInHalves runs the attempts for ranges whose plan has so few lanes that it exceeds a window.
+func (s *Scheduler) runInHalves(run *batchRun, ranges *repair.Ranges, admitted admission, state jobState) error {
+	splitter, halfBytes := planner.NewJobSplitter(ranges), ranges.ByteCount/2+minLimitedJobBytes/2
+	for !splitter.IsEmpty() {
+		half, _ := planner.TakeJob(halfBytes, splitter)
+		if err := s.runAttempts(run, half, nil, admitted, new(state)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runAttempts is runJob from state on.
+func (s *Scheduler) runAttempts(run *batchRun, ranges *repair.Ranges, job *repair.Job, admitted admission, state *jobState) (err error) {
+	ctx, start := run.ctx, time.Now()
 	for delay := attemptDelay; ranges.ByteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
 			if job, err = s.planJob(run, ranges, state.failureCount, state.RetryState); err != nil {
 				return err
 			}
 		}
-		if err = s.runAttempt(ctx, job); err == nil || ctx.Err() != nil {
+		if ranges.ByteCount > 2*minLimitedJobBytes && int64(repair.GetReservedBytes(s.options.Credentials.GetConfig(), job)) > run.stream.window.capacity {
+			return s.runInHalves(run, ranges, admitted, *state)
+		}
+		if err = s.runAttempt(ctx, job, admitted); err == nil || ctx.Err() != nil {
 			if err == nil && state.failureCount > 0 {
 				s.keepRetryState(run, state.RetryState)
 			}

@@ -29,6 +29,7 @@ type fixture struct {
 	scheduler *scheduler.Scheduler
 	// fullSurveyInterval and the fields up to placementIDs are set before startScheduler.
 	fullSurveyInterval time.Duration
+	memoryLimit        int
 	logger             *slog.Logger
 	scrubber           scheduler.Scrubber
 	beforeList         func(afterSequence uint64)
@@ -136,7 +137,7 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 	f.scheduler = scheduler.New(scheduler.Options{Credentials: node.Credentials, Client: node.Client, Catalog: f, GetGroupView: func() (view membership.View) {
 		f.update(func() { view = membership.View{IsCoordinator: true, Members: slices.Clone(f.members)} })
 		return view
-	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger, Scrubber: f.scrubber})
+	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger, Scrubber: f.scrubber, MemoryLimit: f.memoryLimit})
 	ctx := f.t.Context()
 	var goroutines sync.WaitGroup
 	f.t.Cleanup(goroutines.Wait)

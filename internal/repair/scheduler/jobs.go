@@ -87,7 +87,11 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 		maps.DeleteFunc(s.streams, func(key streamKey, _ *stream) bool { return clusterMap.FindPlacement(key.placement) == nil })
 		key := streamKey{batch.Placement, batch.Kind}
 		if s.streams[key] == nil {
-			s.streams[key] = &stream{window: newWindow(s.options.MemoryLimit)}
+			fraction := exchangeFraction
+			if batch.Kind == planner.Check {
+				fraction = checkFraction
+			}
+			s.streams[key] = &stream{window: newWindow(s.options.MemoryLimit, fraction)}
 		}
 		run.stream = s.streams[key]
 		if batch.IsLocal() && time.Since(s.lastReplacementTime) < localMismatchDuration {
@@ -184,10 +188,10 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 		ctx = run.parentContext
 	}
 	var job *repair.Job
-	release, err := s.admitJob(ctx, first, all.ByteCount)
+	admitted, err := s.admitJob(ctx, first, all.ByteCount)
 	if err == nil {
 		if job, err = s.planJob(first, all, 0, s.getRetryState(first)); err != nil {
-			release()
+			admitted.releaseAll()
 		}
 	}
 	if err != nil {
@@ -198,18 +202,18 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 	}
 	go func() {
 		if len(parts) == 1 {
-			s.runPart(parts[0], job, release)
+			s.runPart(parts[0], job, admitted)
 			return
 		}
-		defer release()
+		defer admitted.releaseAll()
 		// After a failure each batch repeats its own ranges, so that one segment cannot fail the batches of other placements.
-		isDone := s.runAttempt(ctx, job) == nil
+		isDone := s.runAttempt(ctx, job, admitted) == nil
 		var retries sync.WaitGroup
 		for _, part := range parts {
 			if isDone {
 				s.finishPart(part, nil)
 			} else {
-				retries.Go(func() { s.finishPart(part, s.runJob(part.run, part.ranges, nil)) })
+				retries.Go(func() { s.finishPart(part, s.runJob(part.run, part.ranges, nil, admitted)) })
 			}
 		}
 		retries.Wait()
@@ -218,23 +222,23 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 }
 
 // runPart is runJob for an admitted part. It divides one that has become too large, and has each piece admitted.
-func (s *Scheduler) runPart(part jobPart, job *repair.Job, release func()) {
+func (s *Scheduler) runPart(part jobPart, job *repair.Job, admitted admission) {
 	run := part.run
-	err := s.runJob(run, part.ranges, job)
-	if release(); !errors.Is(err, errJobTooLarge) {
+	err := s.runJob(run, part.ranges, job, admitted)
+	if admitted.releaseAll(); !errors.Is(err, errJobTooLarge) {
 		s.finishPart(part, err)
 		return
 	}
 	defer run.jobs.Done()
 	for splitter := planner.NewJobSplitter(part.ranges); !splitter.IsEmpty(); {
 		ranges, _ := planner.TakeJob(s.getJobBytes(run), splitter)
-		release, err := s.admitJob(run.ctx, run, ranges.ByteCount)
+		admitted, err := s.admitJob(run.ctx, run, ranges.ByteCount)
 		if err != nil {
 			run.cancel(err)
 			return
 		}
 		run.jobs.Add(1)
-		go s.runPart(jobPart{run, ranges}, nil, release)
+		go s.runPart(jobPart{run, ranges}, nil, admitted)
 	}
 }
 

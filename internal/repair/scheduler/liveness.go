@@ -18,7 +18,7 @@ const livenessInterval = 500 * time.Millisecond
 
 // runAttempt runs job, and fails it as soon as a participant counts as down. A server that is excluded as slow keeps
 // its connections, so nothing else would end the attempt before repair.MaxJobDuration.
-func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job) error {
+func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted admission) error {
 	attemptContext, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A server that counts as down already is in the plan because the rank depends on it.
@@ -37,7 +37,7 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job) error {
 		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), time.Since(start)), time.Since(recordedAt))
 		recordedAt = time.Now()
 	}
-	err := repair.Coordinator{Client: s.options.Client, ObserveWait: func(server topology.ServerID, wait repair.Wait) {
+	err := repair.Coordinator{Client: s.options.Client, ObserveExchangeEnd: admitted.releaseExchange, ObserveWait: func(server topology.ServerID, wait repair.Wait) {
 		// On a slow link one job takes minutes, and the dealers report long before it ends.
 		if longest.observeWait(server, wait); time.Since(recordedAt) > time.Second {
 			recordBottleneck()

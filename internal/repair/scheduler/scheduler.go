@@ -67,8 +67,8 @@ type Scheduler struct {
 	group   topology.GroupID
 	zone    int
 	updates chan struct{}
-	// window holds the rebuild jobs of all placements.
-	window *window
+	// exchangeWindow and rangeWindow hold the rebuild jobs of all placements, and verificationWindow the checks that follow them.
+	exchangeWindow, rangeWindow, verificationWindow *window
 	// localTurn is held while one local job is built and admitted, so that they start in the order of the disks.
 	localTurn chan struct{}
 	// lagStartTimes holds, by sequence, when an extent was first found with an open share that is too short.
@@ -117,7 +117,9 @@ func New(options Options) *Scheduler {
 	self := options.Credentials.GetSelf()
 	lagStartTimes, _ := lru.New[uint64, time.Time](maxLaggingExtentCount) // It fails only for a length below 1.
 	return &Scheduler{
-		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1), window: newWindow(options.MemoryLimit),
+		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1),
+		exchangeWindow: newWindow(options.MemoryLimit, exchangeFraction), rangeWindow: newWindow(options.MemoryLimit, rangeFraction),
+		verificationWindow: newWindow(options.MemoryLimit, checkFraction),
 		localTurn: make(chan struct{}, 1), lagStartTimes: lagStartTimes, streams: map[streamKey]*stream{},
 	}
 }
