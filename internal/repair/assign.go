@@ -145,6 +145,8 @@ func (r *roleAssigner) assignLocalRoles() bool {
 	if len(plan.Targets) == 0 {
 		return false
 	}
+	// The members are the same for all placements, so one set of dealers needs the fewest connections.
+	r.Ordinal = 0
 	inside, dealerCount := rotateOrShuffle(r.config.ListGroupServers(plan.Targets[0].Group), r.Rotation, r.random), r.config.RandomCount
 	if plan.DataBytes == 0 {
 		dealerCount = 0

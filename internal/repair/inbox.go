@@ -163,6 +163,15 @@ func (b *inbox) wait(ctx context.Context) ([][]byte, error) {
 	return messages, nil
 }
 
+// takeSum passes the ownership of the sum that wait has returned to the caller.
+func (b *inbox) takeSum() *buffer.Buffer {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	sum := b.bodies[0]
+	b.bodies = nil
+	return sum
+}
+
 // errMessageTimeout, as the cause of a context, makes wait name a sender whose message is missing.
 var errMessageTimeout = errcode.New(errcode.Unavailable, "no repair message arrived in time")
 
@@ -185,6 +194,31 @@ func (b *inbox) erase() {
 		eraseBuffer(body)
 	}
 	b.incomplete, b.bodies = nil, nil
+}
+
+// tileBytes is the length of a step of applyAndErase. The tiles of 12 dealers and 15 lanes fit in a core's second-level cache.
+const tileBytes = 16 << 10
+
+// applyAndErase is matrix.Apply followed by erase, for inputs that include the messages. It zeroes each part of a message right after
+// its use, which saves a second pass over the memory.
+func (b *inbox) applyAndErase(matrix *gf64.Matrix, outputs, inputs [][]byte) {
+	buffers := slices.Concat(outputs, inputs)
+	tiles, length := make([][]byte, len(buffers)), len(inputs[0])
+	for start := 0; start < length; start += tileBytes {
+		end := min(start+tileBytes, length)
+		for position, whole := range buffers {
+			tiles[position] = whole[start:end]
+		}
+		matrix.Apply(tiles[:len(outputs)], tiles[len(outputs):])
+		// Nothing else uses bodies once the inbox is complete.
+		for _, body := range b.bodies {
+			clear(body.Bytes[start:end])
+		}
+	}
+	for _, body := range b.bodies {
+		body.Bytes = body.Bytes[length:]
+	}
+	b.erase()
 }
 
 // eraseBuffer zeroes a buffer before it returns to its pool, so that no later user of the memory finds a pad in it.

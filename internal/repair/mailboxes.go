@@ -29,7 +29,9 @@ func (p *validPlan) listMailboxes(server topology.ServerID, itemCount int) (mail
 		return mailboxes
 	}
 	if lane := p.getProcessorLane(server); lane >= 0 {
-		mailboxes[KindBlindedShare] = mailboxList{senders: listGroupMembers(p.helpers, server.Group), messageBytes: p.getMessageBytes(lane)}
+		// The shares of a whole group add up to zero.
+		isSummed := p.isLocal && len(p.members) == p.config.Shape.GroupSize
+		mailboxes[KindBlindedShare] = mailboxList{senders: listGroupMembers(p.helpers, server.Group), messageBytes: p.getMessageBytes(lane), isSummed: isSummed}
 	}
 	if lane := slices.Index(p.Collectors, server); lane >= 0 {
 		mailboxes[KindPartialSum] = mailboxList{senders: p.listLaneProcessors(lane), messageBytes: p.getSumCount() * p.getMessageBytes(lane), isSummed: true}

@@ -64,10 +64,10 @@ func (a *attempt) addPads(ctx context.Context, output, keys []byte, lanes [][]by
 		if a.plan.isLegacy {
 			lanes, dealtWords = addLanesToFirstWords(lanes, dealtWords)
 		}
-		mrlrc.NewExtractor(len(lanes)+len(dealtWords), len(dealtWords)).Apply(a.plan.splitLanes(output), slices.Concat(lanes, dealtWords))
+		extractor := mrlrc.NewExtractor(len(lanes)+len(dealtWords), len(dealtWords))
+		a.inboxes[KindDataPad].applyAndErase(extractor, a.plan.splitLanes(output), slices.Concat(lanes, dealtWords))
 	}
 	a.inboxes[KindKeyPad].erase()
-	a.inboxes[KindDataPad].erase()
 	return nil
 }
 
@@ -97,9 +97,11 @@ func (a *attempt) combineBlindedShares(ctx context.Context, targetCount int) (*b
 	if err != nil {
 		return nil, nil, err
 	}
+	if a.inboxes[KindBlindedShare].isSummed {
+		return a.inboxes[KindBlindedShare].takeSum(), blindedShares, nil
+	}
 	storage, sums := allocateSlices(targetCount, len(blindedShares[0]))
-	matrix.Apply(sums, blindedShares)
-	a.inboxes[KindBlindedShare].erase()
+	a.inboxes[KindBlindedShare].applyAndErase(matrix, sums, blindedShares)
 	return storage, sums, nil
 }
 

@@ -22,8 +22,6 @@ type Planner struct {
 	RetryState
 	// FailedAt holds when each server that is the last choice for a role has failed a job.
 	FailedAt map[topology.ServerID]time.Time
-	// OmitsRelays is that of repair.RoleOptions.
-	OmitsRelays bool
 }
 
 // GetOrdinal returns the position, counted from 1, of placement among those of its group in zone. It spreads the roles.
@@ -50,8 +48,8 @@ func (p *Planner) BuildJob(batch *Batch, ranges *repair.Ranges, rotation, failur
 		IsUp:     func(server topology.ServerID) bool { return p.ClusterMap.GetServer(server).Up },
 		Suspects: slices.AppendSeq(slices.Clone(batch.Suspects), maps.Keys(p.FailedAt)), Voters: p.ClusterMap.Voters,
 		Ordinal: p.Ordinal, Rotation: rotation, Variation: p.Variation, FailureCount: failureCount, MismatchCount: p.MismatchCount,
-		// A lying relay could frame a holder in the scrub.
-		OmitsRelays: p.OmitsRelays || batch.Kind != Rebuild,
+		// A lying relay could frame a holder. A check that follows a rebuild is too short to make up for the handshakes without relays.
+		OmitsRelays: p.OmitsRelays || batch.Kind != Rebuild && (batch.Kind != Check || !batch.FollowsRebuild),
 	}
 	job := repair.NewJob(plan, ranges.Items, ranges.Descriptors)
 	err := job.Plan.AssignRoles(p.Config, options)

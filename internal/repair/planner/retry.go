@@ -19,6 +19,8 @@ type RetryState struct {
 	WrongHelpers []topology.ServerID
 	// Rejecters are the targets that have rejected a job that others accepted.
 	Rejecters []topology.ServerID
+	// OmitsRelays is that of repair.RoleOptions.
+	OmitsRelays bool
 }
 
 // RecordMismatch records an attempt that has failed its check. variation is random.

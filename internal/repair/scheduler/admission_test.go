@@ -16,7 +16,7 @@ import (
 // Every job with several lanes fails its check. That halves the lanes, and so doubles the memory of a dealer.
 func TestJobsFitInTheMemoryLimitWithAnyLanes(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const memoryLimit = 40 << 20
+		const memoryLimit = 32 << 20
 		recorder := &jobRecorder{server: getServer(0, 1)}
 		var laneCounts sync.Map
 		f := newFixture(t, 10, repairtest.Options{

@@ -78,9 +78,10 @@ func (s *Scheduler) keepRetryState(run *batchRun, successful planner.RetryState)
 
 func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *planner.Planner {
 	s.withLock(func() { current.Rejecters = run.retryState.Rejecters })
+	current.OmitsRelays = current.OmitsRelays || s.relayBackoff.isActive()
 	return &planner.Planner{
 		Config: s.options.Credentials.GetConfig(), ClusterMap: s.options.Catalog.GetCachedMap(), Ordinal: run.ordinal, RetryState: current,
-		FailedAt: s.suspects.getFailureTimes(), OmitsRelays: s.relayBackoff.isActive(),
+		FailedAt: s.suspects.getFailureTimes(),
 	}
 }
 
@@ -150,7 +151,7 @@ func (s *Scheduler) runAttempts(run *batchRun, ranges *repair.Ranges, job *repai
 			if state.failureCount++; run.Kind == planner.Rebuild {
 				step = s.handleRebuildFailure(run, job, ranges, err, state)
 			} else {
-				step = s.handleScrubFailure(run, err, state)
+				step = s.handleScrubFailure(run, job, err, state)
 			}
 		}
 		s.redrawUnexplainedRoles(run, err, state)
@@ -185,8 +186,13 @@ func (s *Scheduler) redrawUnexplainedRoles(run *batchRun, err error, state *jobS
 }
 
 // handleScrubFailure repeats a job with other dealers until its mismatch is reproducible. The scrub handles all other failures.
-func (s *Scheduler) handleScrubFailure(run *batchRun, err error, state *jobState) nextStep {
+func (s *Scheduler) handleScrubFailure(run *batchRun, job *repair.Job, err error, state *jobState) nextStep {
 	mismatch, isMismatch := errors.AsType[*repair.MismatchError](err)
+	if len(job.Plan.Relays) > 0 {
+		// A relay may have caused err, so it accuses nobody.
+		state.OmitsRelays = true
+		return retryNow
+	}
 	if !isMismatch {
 		s.withLock(func() { run.stream.variation = rand.Uint64() })
 		return failJob

@@ -12,7 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// openConnections connects the participants of a global batch's jobs, which are the same for all of them.
+// openConnections connects the participants of a batch's jobs, which are the same for all of them.
 func (s *Scheduler) openConnections(ctx context.Context, run *batchRun) {
 	if run.samplePlan != nil {
 		s.connectingCount.Add(1)

@@ -12,11 +12,11 @@ import (
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
 	// A local batch above minGatheredBytes that follows no other within localIdleTimeout waits gatherDelay for those of the group's other placements.
+	// Its participants connect meanwhile.
 	gatherDelay, localIdleTimeout = 200 * time.Millisecond, 5 * time.Second
 	minGatheredBytes              = 1 << 20
 	// localMismatchDuration is how long a wrong share counts as a mismatch of the group's local jobs, which have no check of their own.
@@ -133,7 +133,10 @@ func (s *Scheduler) startJobs(run *batchRun) {
 		s.localRuns = slices.DeleteFunc(s.localRuns, func(other *batchRun) bool { return other == run })
 	})
 	if isFirst && run.GetByteCount() > minGatheredBytes {
-		_ = wait.Sleep(run.ctx, gatherDelay) // The loop ends with run.ctx too.
+		gatherContext, cancel := context.WithTimeout(run.ctx, gatherDelay)
+		s.openConnections(gatherContext, run)
+		<-gatherContext.Done()
+		cancel()
 	}
 	for hasRanges := true; hasRanges && run.ctx.Err() == nil; {
 		select {

@@ -120,7 +120,7 @@ func New(options Options) *Scheduler {
 		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1),
 		exchangeWindow: newWindow(options.MemoryLimit, exchangeFraction), rangeWindow: newWindow(options.MemoryLimit, rangeFraction),
 		verificationWindow: newWindow(options.MemoryLimit, checkFraction),
-		localTurn: make(chan struct{}, 1), lagStartTimes: lagStartTimes, streams: map[streamKey]*stream{},
+		localTurn:          make(chan struct{}, 1), lagStartTimes: lagStartTimes, streams: map[streamKey]*stream{},
 	}
 }
 

@@ -39,7 +39,7 @@ func (s *Store) ReadBatch(ctx context.Context, order int64, reads []BatchRead) {
 	}
 	err := s.readSteps(ctx, order, planSteps(plans))
 	for _, plan := range plans {
-		if plan.Err = err; err != nil || !plan.hasFailed && s.verifyRanges(plan.ID, &plan.entry, plan.listRanges()) == nil {
+		if plan.Err = err; err != nil || !plan.hasFailed {
 			continue
 		}
 		// This classifies the failure, or follows a share that has moved.
@@ -102,6 +102,24 @@ func (r *readStep) canAdd(key fileKey, offset int64) bool {
 	return key == r.key && offset >= r.span.End && offset-r.span.End <= maxReadGap && offset-r.span.Start < diskqueue.StepSize*7/8
 }
 
+// verifiedReadSize is a multiple of segment.BlockSize that stays in a core's second-level cache from its read to its verification.
+const verifiedReadSize = 512 << 10
+
+// readVerified reads piece from file, and checks its fingerprints.
+func (s *Store) readVerified(file *openFile, piece readPiece) error {
+	entry, offset := &piece.plan.entry, piece.Offset
+	for destination := range slices.Chunk(piece.Destination, verifiedReadSize) {
+		if err := readFull(file, destination, offset); err != nil {
+			return err
+		}
+		if err := s.verifyRanges(piece.plan.ID, entry, []ReadRange{{offset - entry.getShareOffset(), destination}}); err != nil {
+			return err
+		}
+		offset += int64(len(destination))
+	}
+	return nil
+}
+
 // idleStepCount is the number of steps that are submitted at once to a disk without clients, so that it never waits for the next.
 const idleStepCount = 3
 
@@ -128,7 +146,7 @@ func (s *Store) readSteps(ctx context.Context, order int64, steps []readStep) er
 		}
 		step := &steps[position]
 		for _, piece := range step.pieces {
-			piece.plan.hasFailed = piece.plan.hasFailed || step.file == nil || readFull(step.file, piece.Destination, piece.Offset) != nil
+			piece.plan.hasFailed = piece.plan.hasFailed || step.file == nil || s.readVerified(step.file, piece) != nil
 		}
 		if step.file != nil {
 			s.files.releaseFile(step.file)

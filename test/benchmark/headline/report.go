@@ -41,8 +41,13 @@ type report struct {
 	RebuildSeconds      float64 `json:"rebuild_seconds"`
 	ConfirmationSeconds float64 `json:"confirmation_seconds"`
 	RebuiltBytes        int64   `json:"rebuilt_bytes"`
-	// RepairCPUSeconds is the servers' CPU time in the window, less that of an equally long healthy period.
+	// RepairCPUSeconds is the servers' CPU time in the window, less that of an equally long healthy period. If only a server is lost,
+	// it covers that zone, in which the rebuild stays. CheckCPUSeconds is then that of the others, which verify the new shares.
 	RepairCPUSeconds float64 `json:"repair_cpu_seconds"`
+	CheckCPUSeconds  float64 `json:"check_cpu_seconds,omitzero"`
+
+	// PeakResidentBytes is the highest resident memory of any server since its start.
+	PeakResidentBytes uint64 `json:"peak_resident_bytes"`
 
 	Links *linkReport        `json:"links,omitempty"`
 	Disks *diskRebuildReport `json:"disks,omitempty"`
@@ -55,7 +60,14 @@ func (r *report) addRebuild(trial *trial) {
 	line := &trial.timeline
 	r.WindowSeconds, r.RebuildSeconds = line.end.Seconds(), (line.end - line.start).Seconds()
 	r.RebuiltBytes, r.CrashCount, r.ProcessorCrashCount = line.getRebuiltBytes(), trial.crashCount, trial.processorCrashCount
-	r.RepairCPUSeconds = r.Window.CPUSeconds - r.Healthy.CPUSeconds*r.Window.Seconds/r.Healthy.Seconds
+	for group, seconds := range r.Window.groupCPUSeconds {
+		seconds -= r.Healthy.groupCPUSeconds[group] * r.Window.Seconds / r.Healthy.Seconds
+		if trial.losesGroup || trial.config.FindGroup(group).Zone == trial.config.FindGroup(trial.servers[0].Group).Zone {
+			r.RepairCPUSeconds += seconds
+		} else {
+			r.CheckCPUSeconds += seconds
+		}
+	}
 }
 
 func (r *report) addLatencies(result *bench.Result, trial *trial) {
@@ -88,13 +100,13 @@ func findWorstReadP99(result *bench.Result, start, end time.Duration) (worst flo
 
 func (r *report) formatSummary() string {
 	rebuiltBytes, serverSeconds := float64(r.RebuiltBytes), float64(r.ServerCount)*r.Healthy.Seconds
-	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB; %d crashes, %d of processing nodes\n"+
+	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB, and %.0f per GB in other zones; %d crashes, %d of processing nodes\n"+
 		"  per rebuilt byte %.1f bytes, %.1f across groups; busiest of %d helpers %.2f times the mean\n"+
-		"  healthy, per server: %.2f ms of CPU and %.0f bytes written per second",
+		"  healthy, per server: %.2f ms of CPU and %.0f bytes written per second; the largest server reached %.0f MB",
 		r.Scenario, r.ServerCount, rebuiltBytes/1e6, r.RebuildSeconds, r.WindowSeconds, r.ConfirmationSeconds, r.RepairCPUSeconds,
-		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CrashCount, r.ProcessorCrashCount,
+		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CheckCPUSeconds/rebuiltBytes*1e9, r.CrashCount, r.ProcessorCrashCount,
 		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio,
-		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds)
+		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds, float64(r.PeakResidentBytes)/1e6)
 	if r.Links != nil {
 		summary += r.Links.formatSummary()
 	}

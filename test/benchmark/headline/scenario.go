@@ -219,6 +219,9 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 		report.Links = t.computeLinkReport(start, before, after)
 	}
 	report.addRebuild(t)
+	for _, server := range after.servers {
+		report.PeakResidentBytes = max(report.PeakResidentBytes, server.peakResidentBytes)
+	}
 	if t.disks.isModelled {
 		report.Disks = t.computeDiskRebuildReport(report, series, listWork(start, before), listWork(before, after))
 	}

@@ -20,9 +20,10 @@ type serverUsage struct {
 	// runnableSeconds is set only with models.
 	cpuSeconds, runnableSeconds float64
 	// writtenBytes counts the bytes passed to write system calls, for sockets and files.
-	writtenBytes uint64
-	repair       repair.Statistics
-	model        instrument.Counters
+	writtenBytes      uint64
+	peakResidentBytes uint64
+	repair            repair.Statistics
+	model             instrument.Counters
 }
 
 // usage holds the totals of the running servers at one time.
@@ -79,6 +80,11 @@ func (t *testbed) readServerUsage(ctx context.Context, server topology.ServerID)
 	if err != nil {
 		return totals, err
 	}
+	status, err := process.NewStatus()
+	if err != nil {
+		return totals, err
+	}
+	totals.peakResidentBytes = status.VmHWM
 	statistics, err := t.fetchStatistics(ctx, server)
 	if err != nil {
 		return totals, err
@@ -119,16 +125,19 @@ type consumption struct {
 	HelperCount        int     `json:"helper_count,omitzero"`
 
 	Disks diskConsumption `json:"disks,omitzero"`
+
+	groupCPUSeconds map[topology.GroupID]float64
 }
 
 // computeConsumption leaves the servers of excludedGroups out of the helpers' figures.
 func computeConsumption(before, after usage, excludedGroups map[topology.GroupID]bool) consumption {
 	result := consumption{Seconds: after.time.Sub(before.time).Seconds(), StealSeconds: after.stealSeconds - before.stealSeconds}
-	result.Disks = computeDiskConsumption(before, after)
+	result.Disks, result.groupCPUSeconds = computeDiskConsumption(before, after), map[topology.GroupID]float64{}
 	var helperBytes, busiestBytes int64
 	for server, last := range after.servers {
 		first := before.findProcessUsage(server, last.processID)
 		result.CPUSeconds += last.cpuSeconds - first.cpuSeconds
+		result.groupCPUSeconds[server.Group] += last.cpuSeconds - first.cpuSeconds
 		result.WrittenBytes += last.writtenBytes - first.writtenBytes
 		result.CrossGroupBytes += last.repair.CrossGroup.SentBytes - first.repair.CrossGroup.SentBytes
 		firstTraffic, lastTraffic := first.repair.SameGroup.Add(first.repair.CrossGroup), last.repair.SameGroup.Add(last.repair.CrossGroup)
