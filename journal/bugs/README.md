@@ -38,6 +38,7 @@
 - [One group on old disks ran a second catalog](catalog/second-catalog-from-old-disks.md)
 - [A shutdown in sequence moved every voter into one group](catalog/sequential-shutdown.md)
 - [A shorter retention ended an open read](catalog/shorter-retention-ends-read.md)
+- [A group's return split placements for minutes](catalog/splits-cause-each-other.md)
 - [A voter that had just started refused a valid prefix grant](catalog/starting-voter-refuses-recipient.md)
 - [Status called the margin unknown after an election](catalog/status-after-election.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)

@@ -18,7 +18,7 @@ Segments **fit** on a group if its fullest server has room for the shares that t
 |---|---|
 | Evacuate a lost or draining group | To a group on which the placement fits, or else to the one with the most room |
 | The rest of a move has not fitted for the grace period | The rest goes where it fits. If it fits nowhere, the target is filled first. Moved segments stay |
-| A group has no placement, or two fewer than another | It gets its part of the zone's bytes, as far as that fits |
+| A group has no placement, or two fewer than another | It gets its part of the zone's bytes, as far as that fits; in the second case [only whole placements](../bugs/catalog/splits-cause-each-other.md) |
 | Segments lack shares, and the fullest server has had no room for the grace period | The group gives an eighth of its data to one with twice that room |
 
 One exception keeps durability ahead of tidiness: if no group has room on all servers, a rebuild uses one with a single full server. That restores the rank.

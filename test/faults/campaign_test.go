@@ -224,7 +224,8 @@ func (c *campaign) probeSegments(ctx context.Context, placement *topology.Placem
 	result := survey.ProbeServers(ctx, c.session.Transport, c.config, placement.ListServers(c.config), request, 10*time.Second)
 	for index, holders := range result.Holders {
 		if holders.Count() < c.config.CountShares() {
-			return fmt.Errorf("segment %s has %d shares", request.Segments[index], holders.Count())
+			return fmt.Errorf("segment %s of placement %d has %d shares, and %d probes failed; is the check past its timeout: %t",
+				request.Segments[index], placement.ID, holders.Count(), len(result.Failures), ctx.Err() != nil)
 		}
 	}
 	return nil

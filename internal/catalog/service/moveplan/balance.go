@@ -44,7 +44,8 @@ func (p *planner) listLoads(zone int) (loads []groupLoad) {
 }
 
 // planRebalance gives a group its part of the zone's data, if it has no placement or two fewer than another. Bytes alone start no
-// move, because writes never fill the placements equally.
+// move, because writes never fill the placements equally. Only a group without a placement gets a part of one: a split raises the
+// counts in all other zones, so splits that balance the counts would cause each other.
 func (p *planner) planRebalance(zone int) *commands.PlacementChange {
 	loads := p.listLoads(zone)
 	var totalBytes int64
@@ -62,7 +63,7 @@ func (p *planner) planRebalance(zone int) *commands.PlacementChange {
 		} else if len(source.placements)-len(target.placements) < 2 {
 			continue
 		}
-		if change := p.planTransfer(zone, source, target.id, deficit); change != nil {
+		if change := p.planTransfer(zone, source, target.id, deficit, len(target.placements) == 0); change != nil {
 			return change
 		}
 	}
@@ -81,7 +82,7 @@ func (p *planner) planRelief(zone int) *commands.PlacementChange {
 		target := slices.MaxFunc(loads, func(a, b groupLoad) int { return cmp.Compare(p.groups[a.id].RoomBytes, p.groups[b.id].RoomBytes) })
 		// The target keeps as much room as it gives, so that no data moves back.
 		if bytes := max(source.bytes/reliefDivisor, -health.RoomBytes); p.groups[target.id].RoomBytes >= 2*bytes {
-			if change := p.planTransfer(zone, source, target.id, bytes); change != nil {
+			if change := p.planTransfer(zone, source, target.id, bytes, true); change != nil {
 				return change
 			}
 		}
@@ -89,9 +90,9 @@ func (p *planner) planRelief(zone int) *commands.PlacementChange {
 	return nil
 }
 
-// planTransfer returns the move of about bytes from source to target: of a whole placement if one comes close, and otherwise of a
-// part of one. It returns nil if nothing fits.
-func (p *planner) planTransfer(zone int, source groupLoad, target topology.GroupID, bytes int64) *commands.PlacementChange {
+// planTransfer returns the move of about bytes from source to target: of a whole placement if one comes close, and otherwise,
+// with canSplit, of a part of one. It returns nil if nothing fits.
+func (p *planner) planTransfer(zone int, source groupLoad, target topology.GroupID, bytes int64, canSplit bool) *commands.PlacementChange {
 	movable := slices.DeleteFunc(slices.Clone(source.placements), func(placement topology.Placement) bool {
 		return slices.ContainsFunc(placement.Groups, p.isUnsettled)
 	})
@@ -114,7 +115,7 @@ func (p *planner) planTransfer(zone int, source groupLoad, target topology.Group
 	largest := slices.MaxFunc(movable, func(a, b topology.Placement) int { return cmp.Compare(getSize(a), getSize(b)) })
 	partBytes, tolerance := min(bytes, p.getRoomBytes(target, nil)/2), bytes/toleranceDivisor
 	isWholeClose := len(whole) > 0 && (getError(whole[0]) <= tolerance || getSize(whole[0]) >= partBytes/2 && getSize(whole[0]) <= bytes)
-	if !isWholeClose && partBytes > 0 && getSize(largest) > partBytes && p.Map.HasFormat5() && len(source.placements) < maxPlacementsPerGroup {
+	if canSplit && !isWholeClose && partBytes > 0 && getSize(largest) > partBytes && p.Map.HasFormat5() && len(source.placements) < maxPlacementsPerGroup {
 		change := newChange(largest)
 		change.MovedPermille = int(max(1, float64(partBytes)/float64(getSize(largest))*1000))
 		return change

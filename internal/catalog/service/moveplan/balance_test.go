@@ -65,6 +65,22 @@ func TestUnequalPlacementsStartNoMove(t *testing.T) {
 	require.Empty(t, c.advanceClock(time.Hour))
 }
 
+func TestReturnOfAGroupEndsWithFewPlacementsDespiteAHugeSegment(t *testing.T) {
+	for _, groupCount := range []int{10, 15, 20} {
+		initialCount := len(newFilledCluster(groupCount, groupCount).Map.Placements)
+		for index := range initialCount {
+			c := newFilledCluster(groupCount, groupCount)
+			c.hasHugeSegments = true
+			c.sizes[c.Map.Placements[index].ID] = 100 * placementBytes
+			c.setUpCount(1, 0)
+			require.NotEmpty(t, c.advanceClock(time.Hour))
+			c.setUpCount(1, 15)
+			c.requireBalanced(t)
+			assert.LessOrEqual(t, len(c.Map.Placements), initialCount+1, "%d groups, segment in placement %d", groupCount, index)
+		}
+	}
+}
+
 func TestSmallAddedGroupTakesWhatFits(t *testing.T) {
 	c := newFilledCluster(5, 6)
 	c.spaces[5] = Space{RoomBytes: placementBytes / 5}

@@ -21,6 +21,8 @@ type plannedCluster struct {
 	sizes      map[topology.PlacementID]int64
 	spaces     map[topology.GroupID]Space
 	movedBytes int64
+	// hasHugeSegments makes a split move almost nothing, as if the oldest segment had nearly all bytes.
+	hasHugeSegments bool
 }
 
 // newPlannedCluster returns a cluster of groupCount groups that was created with initialGroupCount.
@@ -55,6 +57,9 @@ func (c *plannedCluster) advanceClock(elapsed time.Duration) (changes []*command
 		changes = append(changes, change)
 		if change.MovedPermille != 0 {
 			keptBytes := c.sizes[change.Replaces] * int64(1000-change.MovedPermille) / 1000
+			if c.hasHugeSegments {
+				keptBytes = c.sizes[change.Replaces] * 999 / 1000
+			}
 			c.sizes[addPlacement(c.Map.FindPlacement(change.Replaces).Groups)] = keptBytes
 			c.sizes[change.Replaces] -= keptBytes
 		}
