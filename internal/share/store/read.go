@@ -11,10 +11,16 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
+	"github.com/tinmoor/coset/internal/share/store/readahead"
 )
 
-// maxReadGap is the distance up to which two ranges are read together. A hard disk reads that much in half a seek.
-const maxReadGap = 512 << 10
+const (
+	// maxReadGap is the distance up to which two ranges are read together. A hard disk reads that much in half a seek.
+	maxReadGap = 512 << 10
+	// regionReadahead follows a short read of an extent that goes to the disk, because a region query often continues. It holds 1.3 MB
+	// of the file, and takes a hard disk 2% of a seek.
+	regionReadahead = 32 << 10
+)
 
 // ReadRange is a block-aligned range of a share, and the memory that receives it.
 type ReadRange struct {
@@ -162,11 +168,17 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 	defer s.files.releaseFile(file)
 	file.disableReadahead.Do(func() { disk.DisableReadahead(file.Fd()) })
 	shareOffset := entry.getShareOffset()
-	isCached := func() bool { return disk.ReadCached(file.Fd(), make([]byte, 1), shareOffset+rows.Start) }
-	window := tracker.Prefetch(rows, entry.shareLength, isCached, func(window byterange.Range) {
+	prefetch := func(window byterange.Range) {
 		s.recentRanges.MarkRecent(id, window)
 		prefetchRange(file, byterange.New(shareOffset+window.Start, shareOffset+window.End))
-	})
+	}
+	detectEviction(tracker, file, shareOffset, rows)
+	window := tracker.Prefetch(rows, entry.shareLength, prefetch)
+	// A miss has started the read of the rows, which this one continues without a seek.
+	if last := ranges[len(ranges)-1]; window.IsEmpty() && last.Offset == rows.Start && !rows.IsEmpty() && len(last.Destination) <= regionReadahead &&
+		!disk.ReadCached(file.Fd(), last.Destination, shareOffset+rows.Start) {
+		prefetch(byterange.New(rows.Start, min(rows.End+regionReadahead, entry.shareLength)))
+	}
 	if err := s.readEntryRanges(id, entry, ranges); err != nil {
 		return err
 	}
@@ -181,6 +193,10 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 		_ = readFull(file, make([]byte, 1), entry.getShareOffset()+window.End-1)
 	}
 	return nil
+}
+
+func detectEviction(tracker *readahead.Tracker, file *openFile, shareOffset int64, rows byterange.Range) {
+	tracker.DetectEviction(rows, func(offset int64) bool { return disk.IsUncached(file.Fd(), shareOffset+offset) })
 }
 
 // takeCachedKeyBlock fills the first of ranges if it is a cached key block, and returns those that remain to be read.
@@ -283,8 +299,9 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 		return false
 	}
 	defer s.files.releaseFile(file)
+	var tracker *readahead.Tracker
 	if entry.isExtent() {
-		tracker := s.trackers.GetTracker(entry.fileNumber)
+		tracker = s.trackers.GetTracker(entry.fileNumber)
 		if tracker.RecordRead(rows); tracker.IsWindowDue(rows, entry.shareLength) {
 			return false
 		}
@@ -295,6 +312,10 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 			s.options.VerifyBlocks(id, entry.owner.Value().Dimension, part.Offset, part.Destination) != nil {
 			if isCombinable {
 				s.recordCacheResult(false)
+			}
+			// The miss loads the rows, which would hide the eviction from ReadRanges.
+			if tracker != nil {
+				detectEviction(tracker, file, entry.getShareOffset(), rows)
 			}
 			return false
 		}

@@ -22,6 +22,15 @@ func ReadCached(descriptor uintptr, destination []byte, offset int64) bool {
 	return err == nil && size == len(destination)
 }
 
+// IsUncached reports whether the byte at offset is certain to be absent from the page cache, and then starts to read its page.
+func IsUncached(descriptor uintptr, offset int64) bool {
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	_, err := unix.Preadv2(int(descriptor), [][]byte{make([]byte, 1)}, offset, unix.RWF_NOWAIT)
+	return errors.Is(err, unix.EAGAIN)
+}
+
 // isInMemory reports whether a file is on tmpfs. Only such files have seals.
 func isInMemory(descriptor uintptr) bool {
 	_, err := unix.FcntlInt(descriptor, unix.F_GET_SEALS, 0)

@@ -7,6 +7,9 @@ import "io/fs"
 // ReadCached returns false, because this platform has no read that fails instead of waiting for the disk.
 func ReadCached(uintptr, []byte, int64) bool { return false }
 
+// IsUncached returns false for the same reason.
+func IsUncached(uintptr, int64) bool { return false }
+
 // PunchHole returns false on this platform.
 func PunchHole(uintptr, int64, int64) bool { return false }
 

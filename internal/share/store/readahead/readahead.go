@@ -16,33 +16,39 @@ const (
 	// A read below minReadLength may be a region query, and is no evidence of a transfer unless it continues a recent read.
 	minReadLength   = 32 << 10
 	recentReadCount = 64
-	// A stream gets readahead from minStreamBytes on: windowFactor times what it has read, up to maxWindow. Each eviction of
-	// an unread window halves that limit, down to minWindow.
+	// A stream gets readahead from minStreamBytes on: windowFactor times what it has read, up to maxWindow. A page cache that is
+	// too small for the windows of all streams lowers that limit, down to minWindow; see cacheEstimate.
 	minStreamBytes       = 96 << 10
 	windowFactor         = 16
-	minWindow, maxWindow = 128 << 10, 4 << 20
+	minWindow, maxWindow = 512 << 10, 4 << 20
 	// reach is the distance from a stream within which a read belongs to it. It covers 10 parallel ranges of 8 MiB.
 	reach = 2 << 20
 	// maxGap is read along, because a hard disk passes over it in half a seek.
 	maxGap         = 512 << 10
-	maxStreamCount = 8
-	// A stream ends after streamTimeout without a read. The disk has finished a window after windowDuration.
+	maxStreamCount = 16
+	// A stream ends after streamTimeout without a read. The disk has finished a window after windowDuration, so a page that
+	// is then absent has been evicted. A longer time hides evictions, and a shorter one mistakes a busy disk for them.
 	streamTimeout  = 5 * time.Second
-	windowDuration = 250 * time.Millisecond
+	windowDuration = 100 * time.Millisecond
 	// trackerCount is far above the number of transfers that one disk can serve.
 	trackerCount = 1024
 )
 
 type stream struct {
 	// span covers the recent reads. prefetched is empty, or covers the last windows.
-	span, prefetched       byterange.Range
-	byteCount, windowLimit int64
-	readAt, prefetchedAt   time.Time
+	span, prefetched     byterange.Range
+	byteCount            int64
+	readAt, prefetchedAt time.Time
+	// lastWindow is the latest window that lay ahead of the reads, and lastPosition the result of cacheEstimate.addWindow for it.
+	// firstPosition is that of the first window in prefetched.
+	lastWindow                  byterange.Range
+	lastPosition, firstPosition int64
 }
 
 // Tracker follows the reads of one file. It is safe for concurrent use, and only Prefetch blocks.
 type Tracker struct {
 	fileNumber uint64
+	cache      *cacheEstimate
 	// prefetchMutex keeps other reads from cutting a window that is being submitted.
 	prefetchMutex wait.Mutex
 
@@ -56,6 +62,7 @@ type Tracker struct {
 type Table struct {
 	mutex    sync.Mutex
 	trackers [trackerCount]*Tracker
+	cache    cacheEstimate
 }
 
 // GetTracker returns the tracker of a file, whose number is random.
@@ -64,7 +71,7 @@ func (t *Table) GetTracker(fileNumber uint64) *Tracker {
 	defer t.mutex.Unlock()
 	slot := &t.trackers[fileNumber%trackerCount]
 	if *slot == nil || (*slot).fileNumber != fileNumber {
-		*slot = &Tracker{fileNumber: fileNumber}
+		*slot = &Tracker{fileNumber: fileNumber, cache: &t.cache}
 	}
 	return *slot
 }
@@ -90,7 +97,7 @@ func (t *Tracker) RecordRead(read byterange.Range) {
 	if t.recentReads[0] = read; !isTransfer {
 		return
 	}
-	current := stream{span: read, windowLimit: maxWindow}
+	current := stream{span: read}
 	if position >= 0 {
 		current = t.streams[position]
 	} else {
@@ -103,8 +110,8 @@ func (t *Tracker) RecordRead(read byterange.Range) {
 }
 
 // planWindow returns the range below limit to prefetch before read, which is empty if none is due.
-func (s *stream) planWindow(read byterange.Range, limit int64) (window byterange.Range) {
-	size := min(windowFactor*s.byteCount, s.windowLimit)
+func (s *stream) planWindow(cache *cacheEstimate, read byterange.Range, limit int64) (window byterange.Range) {
+	size := min(windowFactor*s.byteCount, cache.getWindowLimit(s.lastWindow, s.lastPosition))
 	switch {
 	case s.byteCount < minStreamBytes:
 		return window
@@ -132,28 +139,46 @@ func (t *Tracker) IsWindowDue(read byterange.Range, limit int64) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	position := t.findStream(read)
-	return position >= 0 && !t.streams[position].planWindow(read, limit).IsEmpty()
+	return position >= 0 && !t.streams[position].planWindow(t.cache, read, limit).IsEmpty()
+}
+
+// DetectEviction restarts the stream of a recorded read that its windows should have cached, if isUncached reports that an offset is not.
+func (t *Tracker) DetectEviction(read byterange.Range, isUncached func(offset int64) bool) {
+	// The neighboring reads have loaded the first and the last page.
+	offset := (read.Start + read.End) / 2
+	findCoveringStream := func() *stream {
+		if position := t.findStream(read); position >= 0 && t.streams[position].mustBeCached(offset) {
+			return &t.streams[position]
+		}
+		return nil
+	}
+	t.mutex.Lock()
+	isCovered := findCoveringStream() != nil
+	t.mutex.Unlock()
+	if !isCovered || !isUncached(offset) {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if current := findCoveringStream(); current != nil {
+		if offset >= current.lastWindow.Start {
+			t.cache.recordEviction(current.lastWindow, current.lastPosition)
+		} else {
+			t.cache.recordEviction(current.prefetched, current.firstPosition)
+		}
+		current.span, current.prefetched, current.lastWindow = read, byterange.Range{}, byterange.Range{}
+	}
 }
 
 // Prefetch precedes a read that goes to the disk. If a window below limit is due, it passes that to submit and returns it.
-// isCached reports whether the start of read is in the page cache.
-func (t *Tracker) Prefetch(read byterange.Range, limit int64, isCached func() bool, submit func(byterange.Range)) (window byterange.Range) {
+func (t *Tracker) Prefetch(read byterange.Range, limit int64, submit func(byterange.Range)) (window byterange.Range) {
 	t.prefetchMutex.Lock()
 	defer t.prefetchMutex.Unlock()
 	t.mutex.Lock()
-	position := t.findStream(read)
-	mustBeCached := position >= 0 && t.streams[position].mustBeCached(read.Start)
-	t.mutex.Unlock()
-	isEvicted := mustBeCached && !isCached()
-
-	t.mutex.Lock()
-	if position = t.findStream(read); position >= 0 {
+	if position := t.findStream(read); position >= 0 {
 		current := &t.streams[position]
-		if isEvicted {
-			current.span, current.prefetched, current.windowLimit = read, byterange.Range{}, max(current.windowLimit/2, minWindow)
-		}
-		window = current.planWindow(read, limit)
-		current.addWindow(window)
+		window = current.planWindow(t.cache, read, limit)
+		current.addWindow(t.cache, window)
 	}
 	t.mutex.Unlock()
 	if !window.IsEmpty() {
@@ -166,11 +191,18 @@ func (s *stream) mustBeCached(offset int64) bool {
 	return offset >= s.prefetched.Start && offset < s.prefetched.End && time.Since(s.prefetchedAt) >= windowDuration
 }
 
-func (s *stream) addWindow(window byterange.Range) {
+func (s *stream) addWindow(cache *cacheEstimate, window byterange.Range) {
 	if window.IsEmpty() {
 		return
 	}
-	if !s.prefetched.IsEmpty() {
+	position := cache.addWindow(window)
+	if window.End > s.prefetched.End {
+		cache.recordRenewal(s.lastWindow, s.lastPosition, position)
+		s.lastWindow, s.lastPosition = window, position
+	}
+	if s.prefetched.IsEmpty() {
+		s.firstPosition = position
+	} else {
 		window = byterange.New(min(window.Start, s.prefetched.Start), max(window.End, s.prefetched.End))
 	}
 	s.prefetched, s.prefetchedAt = window, time.Now()

@@ -17,11 +17,11 @@ const shareLength, partLength = 120 * partLength, 200 << 10
 
 // countDiskReads returns the requests that reads cause on a disk with an unlimited cache, and the bytes that they transfer.
 func countDiskReads(reads []byterange.Range) (requestCount int, byteCount int64) {
-	var tracker Tracker
+	tracker := new(Table).GetTracker(1)
 	var cached []byterange.Range
 	for _, read := range reads {
 		tracker.RecordRead(read)
-		window := tracker.Prefetch(read, shareLength, func() bool { return true }, func(byterange.Range) {})
+		window := tracker.Prefetch(read, shareLength, func(byterange.Range) {})
 		for _, requested := range []byterange.Range{window, read} {
 			isCached := byterange.ContainsOffset(cached, requested.Start) && byterange.ContainsOffset(cached, requested.End-1)
 			if !requested.IsEmpty() && !isCached {
@@ -69,16 +69,58 @@ func TestRegionQueriesGetNoReadahead(t *testing.T) {
 	require.EqualValues(t, 100*length, byteCount)
 }
 
-func TestEvictionShrinksTheWindow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var tracker Tracker
-		var window byterange.Range
-		for _, read := range listReads(reach, reach+10*minReadLength*3, minReadLength*3) {
-			tracker.RecordRead(read)
-			window = tracker.Prefetch(read, shareLength, func() bool { return false }, func(byterange.Range) {})
-			require.Equal(t, read.Start, window.Start)
-			time.Sleep(windowDuration)
+// fifoCache is a page cache with pages of cachePageSize, which counts the requests to its disk.
+type fifoCache struct {
+	capacity                int
+	pages                   [][2]int64
+	requestCount, byteCount int64
+}
+
+const cachePageSize = 40 << 10
+
+func (c *fifoCache) loadRange(fileNumber int64, span byterange.Range) {
+	previousCount := c.byteCount
+	for index := span.Start / cachePageSize; index*cachePageSize < span.End; index++ {
+		if page := [2]int64{fileNumber, index}; !slices.Contains(c.pages, page) {
+			c.pages, c.byteCount = append(c.pages[max(0, len(c.pages)+1-c.capacity):], page), c.byteCount+cachePageSize
 		}
-		require.EqualValues(t, 3*minReadLength+minWindow, window.End-window.Start)
+	}
+	if c.byteCount > previousCount {
+		c.requestCount++
+	}
+}
+
+// readFilesConcurrently lets each of readerCount readers read fileCount shares, at 80 MB of a file per second.
+func readFilesConcurrently(table *Table, cache *fifoCache, readerCount, fileCount int64) {
+	const partCount = shareLength / partLength
+	for step := range fileCount * partCount {
+		for reader := range readerCount {
+			position := step + reader*partCount/readerCount
+			fileNumber, offset := position/partCount*readerCount+reader, position%partCount*partLength
+			tracker, read := table.GetTracker(uint64(fileNumber)), byterange.New(offset, offset+partLength)
+			tracker.RecordRead(read)
+			tracker.DetectEviction(read, func(offset int64) bool { return !slices.Contains(cache.pages, [2]int64{fileNumber, offset / cachePageSize}) })
+			tracker.Prefetch(read, shareLength, func(window byterange.Range) { cache.loadRange(fileNumber, window) })
+			cache.loadRange(fileNumber, read)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+func TestWindowsOfAllReadersFitTheCache(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readerCount, fileCount = 12, 3
+		var table Table
+		cache := &fifoCache{capacity: 16 << 20 / cachePageSize}
+		readFilesConcurrently(&table, cache, readerCount, fileCount)
+		requestsPerFile, amplification := cache.requestCount/readerCount/fileCount, float64(cache.byteCount)/readerCount/fileCount/shareLength
+		t.Logf("%d requests per file, %.2f bytes per byte", requestsPerFile, amplification)
+		require.Less(t, requestsPerFile, int64(34), "without readahead there are 120")
+		require.Less(t, amplification, 1.2)
+
+		time.Sleep(streamTimeout)
+		cache = &fifoCache{capacity: cache.capacity}
+		readFilesConcurrently(&table, cache, 1, 1)
+		require.LessOrEqual(t, cache.requestCount, int64(10), "a lone reader gets full windows again")
 	})
 }
