@@ -68,6 +68,8 @@ type link struct {
 	transitTimes   recentDelays
 	serviceTime    time.Duration
 	bytesPerSecond float64
+	// hostDelay is the part of a transit time that the client's own host explains; see host_delay.go.
+	hostDelay time.Duration
 }
 
 func newLink() link {
@@ -136,7 +138,7 @@ func (l *link) getPath(firstIndex int) *path {
 
 func (l *link) getTarget() time.Duration {
 	rate := l.controller.GetLimit() / max(l.transitTimes.median+l.serviceTime, minRateDuration).Seconds()
-	return queueTarget + time.Duration(float64(queueTarget)*math.Sqrt(referenceRate/rate))
+	return l.hostDelay + queueTarget + time.Duration(float64(queueTarget)*math.Sqrt(referenceRate/rate))
 }
 
 // getLimitAt returns the bytes that may be in flight at now, which may be in a drain.

@@ -92,7 +92,8 @@ type Window struct {
 	probeTimer   *time.Timer
 	probeBackoff wait.Backoff
 	// timeoutTime is when stallTimeout last passed.
-	timeoutTime time.Duration
+	timeoutTime   time.Duration
+	isProbingHost bool
 }
 
 // New returns a Window whose calls go to sender.
@@ -166,6 +167,9 @@ func (w *Window) releaseCallsAndUnlock(isProbe bool) {
 		w.previous, w.current, w.rotationTime = w.current, w.previous, now
 		// The window grows only once all of it has been delivered, so that the slowest path sets the pace.
 		w.link.controller.MarkLimited()
+	}
+	if w.queue.Len() > 0 {
+		w.startHostProbeLocked(now)
 	}
 	if w.queue.Len() > 0 && w.probeTimer == nil {
 		w.probeTimer = time.AfterFunc(w.getProbeDelayLocked(), w.sendProbe)
