@@ -18,12 +18,16 @@ func (c *Client) PutPart(ctx context.Context, upload Upload, number int, data io
 	if number < 1 || number > MaxPartNumber {
 		return PartInfo{}, errcode.New(errcode.Invalid, "part number is %d; expected 1 to %d", number, MaxPartNumber)
 	}
+	admitData := options.AdmitData
+	if admitData == nil {
+		admitData = func() error { return nil }
+	}
 	var part *catalog.Part
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: upload.Bucket, Binding: upload.newBinding(segment.RolePart, number), Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.minDimension,
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, request writeRequest) (err error) {
-		part, err = c.getUploadState(upload).WritePart(ctx, request, options.MD5SizeLimit)
+		part, err = c.getUploadState(upload).WritePart(ctx, request, options.MD5SizeLimit, admitData)
 		return err
 	})
 	if err != nil {

@@ -157,6 +157,9 @@ type PartOptions struct {
 	SizeHint            int64
 	// MD5SizeLimit, if positive, prepares ComputeUploadMD5 for an upload of up to that many bytes. A part may then wait for earlier ones.
 	MD5SizeLimit int64
+	// AdmitData, if set, is called after that wait and before data is read. It may block, and its error fails the part.
+	// A caller that limits its concurrent parts does so here, or later parts would take the slots that earlier ones need.
+	AdmitData func() error
 
 	minDimension int
 }

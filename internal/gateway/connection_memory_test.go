@@ -1,8 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/tls"
+	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -18,7 +22,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/gateway/signature"
 )
 
@@ -31,8 +34,23 @@ func measureLiveBytes() int64 {
 	return int64(statistics.HeapAlloc + statistics.StackInuse)
 }
 
+// startSmallGateway serves listener with the least memory limit, until stop.
+func startSmallGateway(t *testing.T, client *coset.Client, listener net.Listener) (g *Gateway, stop func()) {
+	g, err := New(client, Options{
+		MemoryLimit: MinMemoryLimit, Credentials: signature.Credentials{AccessKey: "lab", SecretKey: "secret"}, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	var server sync.WaitGroup
+	ctx, cancel := context.WithCancel(t.Context())
+	server.Go(func() { _ = g.Serve(ctx, listener) })
+	return g, func() {
+		cancel()
+		server.Wait()
+	}
+}
+
 // A net.Pipe has no buffer, so each download stays in its first write.
-func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
+func TestStalledTLSDownloadsKeepMemoryLimit(t *testing.T) {
 	if testing.Short() {
 		t.Skip("makes 2,000 TLS handshakes")
 	}
@@ -44,22 +62,15 @@ func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.Open(t, cluster, coset.Options{MemoryLimit: GetClientMemoryLimit(MinMemoryLimit)})
 		clienttest.PutData(t, client, "key", clienttest.GenerateData("data", firstBlockSize))
-		g, err := New(client, Options{MemoryLimit: MinMemoryLimit, Credentials: signature.Credentials{AccessKey: "lab", SecretKey: "secret"}})
-		require.NoError(t, err)
-		var server sync.WaitGroup
-		defer server.Wait()
-		ctx, cancel := context.WithCancel(t.Context())
-		defer cancel()
 		listener := make(pipeListener)
-		server.Go(func() {
-			_ = g.Serve(ctx, tls.NewListener(listener, &tls.Config{Certificates: certificates.TLS.Certificates, SessionTicketsDisabled: true}))
-		})
+		g, stop := startSmallGateway(t, client, tls.NewListener(listener, &tls.Config{Certificates: certificates.TLS.Certificates, SessionTicketsDisabled: true}))
+		defer stop()
 		var connections []net.Conn
 		for range downloadCount {
 			connection, accepted := net.Pipe()
 			connections = append(connections, connection)
 			listener <- accepted
-			request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://localhost/"+clustertest.Bucket+"/key", nil)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "https://localhost/"+clustertest.Bucket+"/key", nil)
 			require.NoError(t, err)
 			request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 			require.NoError(t, signer.SignV4(*request, "lab", "secret", "", region).Write(tls.Client(connection, clientConfig)))
@@ -73,6 +84,48 @@ func TestKnownBugTLSDownloadsExceedMemoryLimit(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		usedBytes -= measureLiveBytes()
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Less(t, usedBytes, int64(MinMemoryLimit)) })
+		require.Less(t, usedBytes, int64(MinMemoryLimit))
+		require.Zero(t, g.stalledDownloadCount.Load())
+	})
+}
+
+func TestPartsBeyondAdmissionAreNotReadBack(t *testing.T) {
+	const partCount, partSize = 30, 700_000
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{MemoryLimit: GetClientMemoryLimit(MinMemoryLimit)})
+		listener := make(pipeListener)
+		g, stop := startSmallGateway(t, client, listener)
+		defer stop()
+		transport := &http.Transport{DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			connection, accepted := net.Pipe()
+			listener <- accepted
+			return connection, nil
+		}}
+		upload, err := client.CreateUpload(t.Context(), clustertest.Bucket, "key", nil)
+		require.NoError(t, err)
+		data := clienttest.GenerateData("data", partCount*partSize)
+		var requests sync.WaitGroup
+		// The gateway admits 13 parts at a time, and they arrive in reverse order.
+		for number := partCount; number >= 1; number-- {
+			target := fmt.Sprintf("http://localhost/%s/key?partNumber=%d&uploadId=%s", clustertest.Bucket, number, upload.ID)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, target, bytes.NewReader(data[(number-1)*partSize:][:partSize]))
+			require.NoError(t, err)
+			request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+			requests.Go(func() {
+				if response, err := transport.RoundTrip(signer.SignV4(*request, "lab", "secret", "", region)); assert.NoError(t, err) {
+					assert.Equal(t, http.StatusOK, response.StatusCode)
+					assert.NoError(t, response.Body.Close())
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		requests.Wait()
+		page, err := client.ListParts(t.Context(), upload, 0, 0)
+		require.NoError(t, err)
+		digest, err := client.ComputeUploadMD5(t.Context(), upload, page.Parts)
+		require.NoError(t, err)
+		require.Equal(t, md5.Sum(data), [md5.Size]byte(digest))
+		require.Zero(t, client.GetStatistics().FetchedBytes)
+		require.False(t, g.writeBudget.HasWaiters())
 	})
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/gateway/admission"
 	"github.com/tinmoor/coset/internal/gateway/byterange"
-	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
@@ -21,6 +21,9 @@ const (
 	// meanwhile. At most one runs per memoryPerLongDownload of the memory limit.
 	longDownloadSize      = 1 << 20
 	memoryPerLongDownload = 512_000
+	// A shorter download rarely stalls. None of minStallingSize or more starts while one per memoryPerStalledDownload has stalled.
+	minStallingSize          = 16 << 10
+	memoryPerStalledDownload = 1_000_000
 
 	// The first largeBlockDownloadCount long downloads use large blocks, which need fewer system calls.
 	// Others use small blocks, because a stalled download keeps its block.
@@ -59,6 +62,7 @@ type download struct {
 	drainTime  time.Duration   // spent in writes after the time slice of reader
 	firstBlock []byte
 	rank       int64 // number of long downloads, with this one, at its start; 0 for a short download
+	hasStalled bool  // set if it counts in stalledDownloadCount
 }
 
 func (d *download) getFirstBlockKey() blockKey {
@@ -73,8 +77,10 @@ func (d *download) start() error {
 	if d.remaining.Length >= longDownloadSize {
 		d.rank = d.gateway.longDownloadCount.Add(1)
 		if limit := d.gateway.options.MemoryLimit / memoryPerLongDownload; d.rank > limit {
-			return s3error.SlowDown.Errorf("The gateway already serves %d long downloads. Send fewer at once, or raise its memory limit.", limit)
+			return admission.NewRefusal(fmt.Sprintf("The gateway already serves %d long downloads.", limit))
 		}
+	} else if count := d.gateway.stalledDownloadCount.Load(); d.remaining.Length >= minStallingSize && count >= d.gateway.options.MemoryLimit/memoryPerStalledDownload {
+		return admission.NewRefusal(fmt.Sprintf("The clients of %d short downloads do not read them.", count))
 	}
 	if d.takeCachedBlock(); d.remaining.Length == 0 {
 		return nil
@@ -197,6 +203,10 @@ func (d *download) writeBlock(block []byte) error {
 	timer := time.AfterFunc(stallTimeout, func() {
 		d.closeReader()
 		d.request.reservation.Release()
+		if d.rank == 0 && !d.hasStalled {
+			d.hasStalled = true
+			d.gateway.stalledDownloadCount.Add(1)
+		}
 		close(suspended)
 	})
 	err := d.request.writeBody(block)
@@ -233,6 +243,8 @@ func (d *download) close() {
 	d.closeReader()
 	if d.rank > 0 {
 		d.gateway.longDownloadCount.Add(-1)
+	} else if d.hasStalled {
+		d.gateway.stalledDownloadCount.Add(-1)
 	}
 }
 

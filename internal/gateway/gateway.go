@@ -85,6 +85,8 @@ type Gateway struct {
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *admission.Budget
 	longDownloadCount       atomic.Int64
+	// stalledDownloadCount counts the other downloads that have been suspended.
+	stalledDownloadCount atomic.Int64
 }
 
 // GetClientMemoryLimit returns the part of a gateway's memory limit that belongs to its client's transfers.
@@ -162,8 +164,21 @@ func (g *Gateway) handleRequest(writer http.ResponseWriter, httpRequest *http.Re
 	switch {
 	case isUploadLost || err != nil && r.status != 0:
 		r.resetConnection()
+	case errors.Is(err, admission.ErrQueueFull):
+		r.writeRefusal(err)
 	case err != nil:
 		r.writeError(err)
+	}
+}
+
+// writeRefusal is writeError that also ends the connection, within refusalTimeout, because no reservation covers its memory.
+func (r *request) writeRefusal(err error) {
+	r.setHeader("Connection", "close")
+	r.writeError(err)
+	controller := http.NewResponseController(r.writer)
+	_ = controller.SetWriteDeadline(time.Now().Add(refusalTimeout))
+	if controller.Flush() != nil {
+		r.resetConnection()
 	}
 }
 
@@ -217,12 +232,19 @@ func (g *Gateway) NewMetricsHandler() http.Handler {
 // admitRequest reserves memory for r. A download resizes its reservation once it knows its length.
 func (g *Gateway) admitRequest(r *request) error {
 	r.reservation.Budget = g.writeBudget
-	transferSize := r.ContentLength
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		r.reservation.Budget = g.readBudget
 	}
-	if transferSize < 0 || r.key == "" || r.hasCopySource() {
-		transferSize = admission.MaxBufferedSize
+	// A part first waits until the upload's MD5 can take it.
+	if r.operation == "UploadPart" {
+		return r.reservation.Defer(r.Request)
 	}
-	return r.reserveMemory(min(transferSize, admission.MaxBufferedSize))
+	return r.reserveBodyMemory()
+}
+
+func (r *request) reserveBodyMemory() error {
+	if r.ContentLength < 0 || r.key == "" || r.hasCopySource() {
+		return r.reserveMemory(admission.MaxBufferedSize)
+	}
+	return r.reserveMemory(min(r.ContentLength, admission.MaxBufferedSize))
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"crypto/rand"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -217,9 +216,5 @@ func (r *request) getAccessRecord() accesslog.Record {
 
 // reserveMemory replaces the reservation by one for a request that buffers bufferedSize bytes.
 func (r *request) reserveMemory(bufferedSize int64) error {
-	err := r.reservation.Resize(r.Request, bufferedSize, r.status != 0)
-	if errors.Is(err, admission.ErrQueueFull) {
-		r.setHeader("Connection", "close")
-	}
-	return err
+	return r.reservation.Resize(r.Request, bufferedSize, r.status != 0)
 }

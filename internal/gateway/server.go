@@ -17,6 +17,7 @@ const (
 	headerTimeout      = time.Minute
 	idleTimeout        = 5 * time.Minute
 	shutdownTimeout    = 10 * time.Second
+	refusalTimeout     = 500 * time.Millisecond
 
 	// At most one connection per memoryPerConnection of the memory limit is open.
 	memoryPerConnection = 512_000_000 / maxConnectionCount

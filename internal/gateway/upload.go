@@ -204,6 +204,7 @@ func (g *Gateway) storePart(
 	}
 	getChecksums := func() coset.Metadata { return s3metadata.CollectChecksums(data, algorithms...) }
 	options := coset.PartOptions{Metadata: metadata, GetTrailingMetadata: getChecksums, SizeHint: max(0, data.GetDeclaredLength())}
+	options.AdmitData = r.reserveBodyMemory
 	// A copy usually inherits the MD5 of its source.
 	if !hasSourceMD5(metadata) && options.SizeHint <= g.options.MD5SizeLimit {
 		options.MD5SizeLimit = g.options.MD5SizeLimit

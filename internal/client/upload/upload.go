@@ -90,16 +90,16 @@ func (m *Upload) closeExtent() {
 }
 
 // WritePart stores request.Input as the part request.Binding.PartNumber. The part counts for Hasher while the earlier ones have at most
-// md5SizeLimit bytes, if that is positive. request.Commit is not used.
-func (m *Upload) WritePart(ctx context.Context, request WriteRequest, md5SizeLimit int64) (part *catalog.Part, err error) {
+// md5SizeLimit bytes, if that is positive. request.Commit is not used. admitData precedes the first read of the input.
+func (m *Upload) WritePart(ctx context.Context, request WriteRequest, md5SizeLimit int64, admitData func() error) (part *catalog.Part, err error) {
 	u := m.uploader
 	usesExtents, err := u.canWriteExtents(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if usesExtents {
-		part, err = m.appendPart(ctx, request, md5SizeLimit)
-	} else {
+		part, err = m.appendPart(ctx, request, md5SizeLimit, admitData)
+	} else if err = admitData(); err == nil {
 		request.Commit = func(ctx context.Context, written catalog.WrittenSegment) (err error) {
 			part, err = u.catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: m.reference.Key, Part: written})
 			return err
@@ -118,7 +118,7 @@ func (m *Upload) WritePart(ctx context.Context, request WriteRequest, md5SizeLim
 	return part, nil
 }
 
-func (m *Upload) appendPart(ctx context.Context, request WriteRequest, md5SizeLimit int64) (*catalog.Part, error) {
+func (m *Upload) appendPart(ctx context.Context, request WriteRequest, md5SizeLimit int64, admitData func() error) (*catalog.Part, error) {
 	u := m.uploader
 	in, err := newInput(request.Input, request.SizeHint, u.Budget)
 	if err != nil {
@@ -128,8 +128,20 @@ func (m *Upload) appendPart(ctx context.Context, request WriteRequest, md5SizeLi
 	if err != nil {
 		return nil, err
 	}
-	u.Budget.AddPieceTransfer()
-	defer u.Budget.RemovePieceTransfer()
+	// A part that has not been admitted takes no part of the budget from the others.
+	isAdmitted := false
+	reader.AdmitInput = func() error {
+		err := admitData()
+		if isAdmitted = err == nil; isAdmitted {
+			u.Budget.AddPieceTransfer()
+		}
+		return err
+	}
+	defer func() {
+		if isAdmitted {
+			u.Budget.RemovePieceTransfer()
+		}
+	}()
 	m.mutex.Lock()
 	if m.writer == nil {
 		m.writer = u.newExtentWriter(u.closing, m.reference, &request, false)

@@ -30,6 +30,11 @@ const (
 // ErrQueueFull marks the refusal of a request that may not even wait.
 var ErrQueueFull = errors.New("the queue is full")
 
+// NewRefusal returns an ErrQueueFull. reason is a sentence.
+func NewRefusal(reason string) error {
+	return fmt.Errorf("%w: %w", ErrQueueFull, s3error.SlowDown.Errorf("%s Send fewer requests at once, or raise the gateway's memory limit.", reason))
+}
+
 // Budget is memory that requests reserve. Those that do not fit wait in arrival order.
 type Budget struct {
 	bytes *semaphore.Weighted
@@ -48,6 +53,22 @@ func (b *Budget) HasWaiters() bool { return b.waiterBytes.Load() > 0 }
 type Reservation struct {
 	Budget *Budget
 	size   int64
+	// waiterSize is the part of Budget.waiterBytes that Defer has added.
+	waiterSize int64
+}
+
+// Defer counts request among the waiting ones until Resize or Release, for a request that waits for another before it needs memory.
+func (r *Reservation) Defer(request *http.Request) error {
+	r.waiterSize = estimateWaiterSize(request)
+	if r.Budget.waiterBytes.Add(r.waiterSize) > r.Budget.size {
+		r.Release()
+		return r.Budget.newQueueFullError()
+	}
+	return nil
+}
+
+func (b *Budget) newQueueFullError() error {
+	return NewRefusal(fmt.Sprintf("Waiting requests already use %d bytes of the gateway's memory.", b.size))
 }
 
 // Resize replaces the reservation by one for request that buffers bufferedSize bytes. A request whose response has started is never refused.
@@ -60,14 +81,13 @@ func (r *Reservation) Resize(request *http.Request, bufferedSize int64, hasRespo
 		r.size = size
 		return nil
 	}
-	wasAdmitted := r.size > 0 || hasResponseStarted
+	wasAdmitted := r.size > 0 || r.waiterSize > 0 || hasResponseStarted
 	r.Release()
 	if !budget.bytes.TryAcquire(size) {
 		waiterSize := estimateWaiterSize(request)
 		defer budget.waiterBytes.Add(-waiterSize)
 		if budget.waiterBytes.Add(waiterSize) > budget.size && !wasAdmitted {
-			return fmt.Errorf("%w: %w", ErrQueueFull, s3error.SlowDown.Errorf("Waiting requests already use %d bytes of the gateway's memory. "+
-				"Send fewer requests at once, or raise its memory limit.", budget.size))
+			return budget.newQueueFullError()
 		}
 		ctx := request.Context()
 		if !hasResponseStarted {
@@ -99,5 +119,9 @@ func (r *Reservation) Release() {
 	if r.size > 0 {
 		r.Budget.bytes.Release(r.size)
 		r.size = 0
+	}
+	if r.waiterSize > 0 {
+		r.Budget.waiterBytes.Add(-r.waiterSize)
+		r.waiterSize = 0
 	}
 }

@@ -46,6 +46,9 @@ const (
 
 // Reader cuts one input into pieces. Only GetActivity may be called concurrently with Run.
 type Reader struct {
+	// AdmitInput, if it is set, precedes the first reservation and may block.
+	AdmitInput func() error
+
 	engine *transfer.Engine
 	input  io.Reader
 	// sizeHint is the expected length of input, or -1.
@@ -121,6 +124,12 @@ func (r *Reader) reservePiece(ctx context.Context) error {
 		return err
 	}
 	r.phase.Store(int32(Reserving))
+	if admit := r.AdmitInput; admit != nil {
+		r.AdmitInput = nil
+		if err := admit(); err != nil {
+			return err
+		}
+	}
 	if err := r.waitForMemory(ctx, length); err != nil {
 		return err
 	}
