@@ -48,6 +48,7 @@ const (
 	AuditConfirmErasure      AuditAction = "confirm-erasure"
 	AuditConfirmDestroyed    AuditAction = "confirm-destroyed"
 	AuditRequestScrub        AuditAction = "request-scrub"
+	AuditRequestRenewal      AuditAction = "request-renewal"
 	AuditChangeHolder        AuditAction = "change-holder"
 	AuditCreateGrant         AuditAction = "create-grant"
 	AuditRevokeGrant         AuditAction = "revoke-grant"
@@ -65,7 +66,7 @@ var AuditActions = []AuditAction{
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
-	AuditChangeHolder, AuditSetTags, AuditExpire,
+	AuditChangeHolder, AuditRequestRenewal, AuditSetTags, AuditExpire,
 	AuditCreateGrant, AuditRevokeGrant, AuditSetLock, AuditWithdraw,
 }
 

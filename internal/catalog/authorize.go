@@ -58,12 +58,12 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return peer.RequireGrant(peer.CanRead(bucket), "read", bucket)
 	case m.Abandon != nil:
 		return m.Abandon.authorize(peer)
-	case m.Move != nil, m.RecordReads != nil:
+	case m.Move != nil, m.RecordReads != nil, m.StartRenewalBatch != nil, m.DecideGenerations != nil:
 		return peer.RequireServer()
 	case m.ConfirmCertificate != nil && m.ConfirmCertificate.Subject == peer.GetSubject():
 		return nil
 	case m.ApplyConfig != nil, m.PublishCertificates != nil, m.SetGroupState != nil, m.SetRepairLimits != nil, m.SetQuota != nil,
-		m.ConfirmDisksDestroyed != nil, m.ConfirmAuditExport != nil, m.RecordScrubRequest != nil:
+		m.ConfirmDisksDestroyed != nil, m.ConfirmAuditExport != nil, m.RecordScrubRequest != nil, m.RequestRenewal != nil:
 		return peer.RequireOperator()
 	default:
 		return peer.RequireAdministrator()

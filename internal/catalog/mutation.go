@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
@@ -65,6 +66,11 @@ type Mutation struct {
 	// RecordScrubRequest only adds an audit record. It needs format 4.
 	RecordScrubRequest *Empty `cbor:"61,keyasint,omitempty"`
 
+	// These three need format 5.
+	RequestRenewal    *keyrenewal.RoundRequest  `cbor:"130,keyasint,omitempty"`
+	StartRenewalBatch *keyrenewal.StartRequest  `cbor:"131,keyasint,omitempty"`
+	DecideGenerations *keyrenewal.DecideRequest `cbor:"132,keyasint,omitempty"`
+
 	// RepairSetting may accompany SetRepairLimits. Before format 5 it has no effect.
 	RepairSetting RepairSetting `cbor:"62,keyasint,omitempty"`
 
@@ -108,6 +114,11 @@ func (m *Mutation) GetWrittenSegment() *WrittenSegment {
 	default:
 		return nil
 	}
+}
+
+// IsForRenewal reports whether the mutation belongs to the renewal of shares.
+func (m *Mutation) IsForRenewal() bool {
+	return m.RequestRenewal != nil || m.StartRenewalBatch != nil || m.DecideGenerations != nil
 }
 
 // FormatRequestID returns the ID under which errors and logs name the mutation: in hexadecimal, the tag of the

@@ -34,6 +34,8 @@ type RetiredDisk struct {
 	DestroyedAt Timestamp `cbor:"7,keyasint,omitempty"`
 	// ExposesFiles means that the disk is not destroyed, and may hold a share of a file that still exists. It is not stored.
 	ExposesFiles bool `cbor:"8,keyasint,omitempty"`
+	// HasOnlyOldKeys means that all key blocks of those files have been renewed since the disk left. It is not stored.
+	HasOnlyOldKeys bool `cbor:"9,keyasint,omitempty"`
 }
 
 // FormatDiskID returns id as 16 hexadecimal digits.
@@ -60,6 +62,9 @@ type RetiredDisks struct {
 	Disks []RetiredDisk
 	// ExposedIndexCount is the most share indexes of one existing file that the disks which are not destroyed may hold.
 	ExposedIndexCount int
+	// ExposedKeyIndexCount counts only the disks that left after KeysRenewedAt, the start of the last complete renewal. Both are 0 without one.
+	ExposedKeyIndexCount int       `cbor:",omitempty"`
+	KeysRenewedAt        Timestamp `cbor:",omitempty"`
 	// RestoredTo is the time to which the last restore or lossy recovery returned, or 0. A disk that joined after it, and left
 	// before that restore, is in neither of the other fields.
 	RestoredTo Timestamp `cbor:",omitempty"`

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -10,13 +11,37 @@ import (
 // IndexEntry is an entry of the per-placement index, which lists every segment whose shares must
 // exist: current and kept versions, parts of uploads, and superseded versions during their retention.
 type IndexEntry struct {
-	_ struct{} `cbor:",toarray"`
 	// Sequence grows with every segment that is registered at, or moved to, the placement. An extent that grows gets a new one.
 	Sequence    uint64
 	ID          segment.ID
 	Descriptor  segment.Descriptor
 	ShareLength int64
+	// Decision names the generation that repair keeps complete. IsDue means that the current round has yet to renew the segment.
+	Decision segment.Decision
+	IsDue    bool
 }
+
+// MarshalCBOR implements cbor.Marshaler. Release 0.4.0 decodes the entries that no renewal has reached.
+func (e IndexEntry) MarshalCBOR() ([]byte, error) {
+	return codec.MarshalArray(4, e.Sequence, e.ID, e.Descriptor, e.ShareLength, e.Decision, e.IsDue), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (e *IndexEntry) UnmarshalCBOR(encoded []byte) error {
+	*e = IndexEntry{}
+	return codec.UnmarshalArray(encoded, 4, &e.Sequence, &e.ID, &e.Descriptor, &e.ShareLength, &e.Decision, &e.IsDue)
+}
+
+// MakeStatement returns the statement on an entry of placement.
+func (e *IndexEntry) MakeStatement(placement topology.PlacementID) keyrenewal.Statement {
+	return keyrenewal.Statement{ID: e.ID, Placement: placement, Dimension: e.Descriptor.Dimension, ShareLength: e.ShareLength, Decision: e.Decision}
+}
+
+// The queries of renewal, which need format 5. Only servers may call them.
+var (
+	DecisionsEndpoint    = newEndpoint[[]segment.ID, []keyrenewal.Statement](0x2e0, transport.Interactive)
+	RenewalBatchEndpoint = newEndpoint[topology.PlacementID, keyrenewal.Batch](0x2e1, transport.Interactive)
+)
 
 // IndexPage is a page of the per-placement index, in ascending order of sequence.
 type IndexPage struct {
@@ -38,6 +63,9 @@ type PlacementTotals struct {
 	ExaminedSequence uint64 `cbor:"6,keyasint,omitempty"`
 	// UnconfirmedCount counts the examined entries for which it has found too few shares for the write rule.
 	UnconfirmedCount int64 `cbor:"7,keyasint,omitempty"`
+	// DueCount counts the entries with IsDue. HasBatch means that a keyrenewal.Batch exists.
+	DueCount int64 `cbor:"8,keyasint,omitempty"`
+	HasBatch bool  `cbor:"9,keyasint,omitempty"`
 }
 
 // HasUnexaminedSegments reports whether the leader has yet to look for the shares of some restored segments.

@@ -3,6 +3,7 @@ package catalog
 import (
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -145,13 +146,22 @@ type Status struct {
 	// ExposedIndexCount is that of RetiredDisks.
 	ExposedIndexCount int `cbor:",omitempty"`
 	// BlockedBuckets names up to MaxListLimit buckets that refuse reads until AcceptLostCommits. "*" stands for all.
-	BlockedBuckets []string  `cbor:",omitempty"`
-	DelayEnds      DelayEnds `cbor:",omitempty"`
+	BlockedBuckets []string          `cbor:",omitempty"`
+	DelayEnds      DelayEnds         `cbor:",omitempty"`
+	Renewal        keyrenewal.Status `cbor:",omitzero"`
 	// Groups has the groups that reported to this leader, in ascending order.
 	Groups   []GroupStatus
 	Standbys []StandbyStatus `cbor:",omitempty"`
 	// TermDuration is the time for which this leader has received reports.
 	TermDuration time.Duration `cbor:",omitempty"`
+}
+
+// CountDueSegments returns the number of segments that the running round of renewal has yet to renew.
+func (s *Status) CountDueSegments() (count int64) {
+	for _, totals := range s.Placements {
+		count += totals.DueCount
+	}
+	return count
 }
 
 // DelayEnds holds the time until each temporary delay of repair ends. A permanent or absent one has 0.

@@ -14,6 +14,9 @@ type Ticket struct {
 
 // NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
 func (m *Mutation) NeedsTicket() bool {
+	if m.IsForRenewal() {
+		return false
+	}
 	if m.ExtendUpload != nil {
 		return len(m.ExtendUpload.Parts) > 0
 	}

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -68,6 +69,10 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return m.Abandon.validate()
 	case m.Move != nil:
 		return cmp.Or(CheckBatchSize(len(m.Move.Segments)), checkAcknowledgementCount(config, m.Move.Acknowledgements))
+	case m.StartRenewalBatch != nil:
+		return keyrenewal.CheckBatchLength(len(m.StartRenewalBatch.Segments))
+	case m.DecideGenerations != nil:
+		return keyrenewal.CheckBatchLength(len(m.DecideGenerations.Segments))
 	case m.SetGroupState != nil:
 		return checkRange("group state", m.SetGroupState.State, topology.GroupActive, topology.GroupDraining)
 	case m.SetRepairLimits != nil:

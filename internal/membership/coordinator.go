@@ -217,7 +217,7 @@ func (m *Monitor) GetView() View {
 			return View{}
 		}
 		view.Members = append(view.Members, Member{
-			Up: member.isUp, IsFull: member.heartbeat.Full, BootID: member.heartbeat.BootID, DamageCount: member.heartbeat.DamageCount,
+			Up: member.isUp, IsFull: member.heartbeat.Full, BootID: member.heartbeat.BootID, DamageCount: member.heartbeat.countLosses(),
 			ArrivalNumber: member.arrivalNumber,
 		})
 	}

@@ -13,6 +13,8 @@ type Heartbeat struct {
 	BootID uint64 `json:"-" cbor:"2,keyasint"`
 	// DamageCount is the number of corrupt or unreadable shares that the server has dropped since it started.
 	DamageCount uint64 `json:"damage_count" cbor:"3,keyasint,omitempty"`
+	// MissingKeyCount is that of store.Usage.
+	MissingKeyCount uint64 `json:"-" cbor:"130,keyasint,omitempty"`
 	// Full is set while only the reserve of the disk is free.
 	Full bool `json:"full,omitempty" cbor:"4,keyasint,omitempty"`
 	// SpareBytes is the result of topology.Config.ComputeSpareBytes. Earlier releases send 0.
@@ -37,6 +39,8 @@ type Heartbeat struct {
 }
 
 // GetGeneration returns a number other than 0 that changes whenever the server may have lost a share.
-func (h *Heartbeat) GetGeneration() uint64 { return computeGeneration(h.BootID, h.DamageCount) }
+func (h *Heartbeat) GetGeneration() uint64 { return computeGeneration(h.BootID, h.countLosses()) }
+
+func (h *Heartbeat) countLosses() uint64 { return h.DamageCount + h.MissingKeyCount }
 
 func computeGeneration(bootID, damageCount uint64) uint64 { return max(1, bootID+damageCount) }

@@ -6,7 +6,7 @@ type Member struct {
 	Up bool
 	// IsFull is set while the server has no space for rebuilt shares.
 	IsFull bool
-	// BootID and DamageCount are those of the last Heartbeat.
+	// BootID and DamageCount are those of the last Heartbeat. The latter includes its MissingKeyCount.
 	BootID, DamageCount uint64
 	// ArrivalNumber changes each time that the server comes up. It tells a reader that missed the view in which the
 	// server was down, and in which repair therefore skipped it.

@@ -27,6 +27,8 @@ type attempt struct {
 
 	// isHelper implies isHolder. isVerifier is set for each of plan.verifiers.
 	isProcessor, isHolder, isHelper, isTarget, isVerifier bool
+	// decisions has a member's latest decision on each item, which names the item's generation.
+	decisions []segment.Decision
 	// participants is the result of Plan.ListParticipants.
 	participants []topology.ServerID
 

@@ -83,7 +83,11 @@ func (p *Participant) handlePrepare(ctx context.Context, peer *identity.Peer, jo
 	if err := peer.RequireServer(); err != nil {
 		return nil, err
 	}
+	job.restoreDecisions()
 	a, err := newAttempt(p, peer.Server, job)
+	if err == nil {
+		err = a.acceptDecisions(ctx)
+	}
 	if err == nil && a.isTarget && p.options.WaitForDiskRegistration != nil {
 		err = p.options.WaitForDiskRegistration(ctx)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -21,6 +22,7 @@ const (
 
 // Catalog is the part of *catalogclient.Client that says where segments belong. No single voter can forge its answers.
 type Catalog interface {
+	generation.Catalog
 	GetSegments(ctx context.Context, ids []segment.ID) ([]topology.PlacementID, error)
 	GetCachedMap() *topology.Map
 	RefreshMap(ctx context.Context) (*topology.Map, error)

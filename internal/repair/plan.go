@@ -112,6 +112,8 @@ type Item struct {
 	_                           struct{} `cbor:",toarray"`
 	ID                          segment.ID
 	ShareLength, Offset, Length int64
+	// Decision names the generation of the range. It is sent in Job.Decisions.
+	Decision segment.Decision `cbor:"-"`
 }
 
 // getKeyBytes returns the length of the part of the range that is the key block.
@@ -128,7 +130,8 @@ type Job struct {
 	// Priority goes to all participants, for their throttles.
 	Priority throttle.Priority
 	// Items goes to the members.
-	Items []Item `cbor:",omitempty"`
+	Items     []Item               `cbor:",omitempty"`
+	Decisions segment.DecisionList `cbor:",omitzero"`
 	// Descriptors holds the descriptor of each item. It goes to targets.
 	Descriptors []segment.Descriptor `cbor:",omitempty"`
 }
@@ -139,7 +142,7 @@ func NewJob(plan Plan, items []Item, descriptors []segment.Descriptor) *Job {
 	rand.Read(plan.Nonce[:])
 	plan.ItemsHash = computeItemsHash(items)
 	plan.KeyBytes, plan.DataBytes = sumItemBytes(items)
-	return &Job{Plan: plan, Items: items, Descriptors: descriptors}
+	return &Job{Plan: plan, Items: items, Decisions: listDecisions(items), Descriptors: descriptors}
 }
 
 func sumItemBytes(items []Item) (keyBytes, dataBytes int) {
@@ -151,7 +154,24 @@ func sumItemBytes(items []Item) (keyBytes, dataBytes int) {
 }
 
 func computeItemsHash(items []Item) [sha256.Size]byte {
+	if decisions := listDecisions(items); len(decisions.Values) > 0 {
+		return computeHash("coset repair items v2", []any{items, decisions})
+	}
 	return computeHash("coset repair items v1", items)
+}
+
+func listDecisions(items []Item) (decisions segment.DecisionList) {
+	for position := range items {
+		decisions.Add(position, items[position].Decision)
+	}
+	return decisions
+}
+
+// restoreDecisions completes the items of a decoded job.
+func (j *Job) restoreDecisions() {
+	for position := range j.Items {
+		j.Items[position].Decision = j.Decisions.Get(position)
+	}
 }
 
 func computeHash(label string, value any) [sha256.Size]byte {

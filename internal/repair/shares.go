@@ -7,7 +7,9 @@ import (
 	"iter"
 	"time"
 
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/store"
 )
 
@@ -42,6 +44,51 @@ func (a *attempt) checkStoredShares() error {
 	return nil
 }
 
+func (a *attempt) getGenerations() generation.Store {
+	return generation.NewStore(a.participant.options.Store)
+}
+
+// acceptDecisions fetches those that the items name above this member's own, and fails unless each item is in the generation of its
+// latest one. A target stores its decisions only with its ranges, which spares it a sync.
+func (a *attempt) acceptDecisions(ctx context.Context) error {
+	if !a.isHolder && !a.isTarget {
+		return nil
+	}
+	generations := a.getGenerations()
+	a.decisions = make([]segment.Decision, len(a.items))
+	var ids []segment.ID
+	var positions []int
+	for position, item := range a.items {
+		if a.decisions[position] = generations.GetDecision(item.ID); a.decisions[position].Number < item.Decision.Number {
+			ids, positions = append(ids, item.ID), append(positions, position)
+		}
+	}
+	if len(ids) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, placementQueryTimeout)
+		defer cancel()
+		statements, err := a.participant.options.Catalog.GetDecisions(ctx, ids)
+		if err == nil && a.isHolder {
+			err = generations.AcceptDecisions(statements)
+		}
+		if err != nil {
+			return errcode.New(errcode.Unavailable, "accept the decisions on %d segments: %v", len(ids), err)
+		}
+		for index, position := range positions {
+			if statements[index].Placement == 0 {
+				return errcode.New(errcode.NotFound, "segment %s is not registered", ids[index])
+			} else if statements[index].Decision.Number > a.decisions[position].Number {
+				a.decisions[position] = statements[index].Decision
+			}
+		}
+	}
+	for position, item := range a.items {
+		if err := generation.CheckDecided(item.ID, a.decisions[position], item.Decision.Generation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // checkStoredShare takes the zero info if there is no share. That of an extent may be longer than the committed length, which item has.
 func (a *attempt) checkStoredShare(item *Item, info store.Info) error {
 	if info.Length == 0 || info.Descriptor.IsExtent && info.Length < item.ShareLength {
@@ -63,28 +110,32 @@ func (a *attempt) readShares(ctx context.Context) error {
 	}
 	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.participant.options.Store.ReadBatch(ctx, order, reads) })
 	a.storedShares = make([]store.Info, len(a.items))
-	for position, read := range reads {
-		item := &a.items[position]
-		err = cmp.Or(err, read.Err, a.checkStoredShare(item, read.Info))
+	for position := range reads {
 		// The mark applies only to the bytes after the verified length.
-		if a.storedShares[position] = read.Info; item.Offset+item.Length <= read.Info.VerifiedLength {
-			a.storedShares[position].UnverifiedSince = time.Time{}
+		if item, info := &a.items[position], &reads[position].Info; item.Offset+item.Length <= info.VerifiedLength {
+			info.UnverifiedSince = time.Time{}
 		}
+	}
+	if err == nil {
+		a.getGenerations().SelectForRepair(reads, a.decisions)
+	}
+	for position, read := range reads {
+		err, a.storedShares[position] = cmp.Or(err, read.Err, a.checkStoredShare(&a.items[position], read.Info)), read.Info
 	}
 	return err
 }
 
 // storeShares writes every range whose fingerprints the store accepts, each in its mode, once the throttle admits it. It returns the first failure.
 func (a *attempt) storeShares(ctx context.Context, modes []store.RepairMode) error {
-	writes := make([]store.RepairedRange, len(a.items))
+	writes, ids := make([]store.RepairedRange, len(a.items)), make([]segment.ID, len(a.items))
 	for position, parts := range a.splitRanges(a.ranges.Bytes) {
 		item := &a.items[position]
-		writes[position] = store.RepairedRange{
+		ids[position], writes[position] = item.ID, store.RepairedRange{
 			Descriptor: a.descriptors[position], ShareLength: item.ShareLength, Mode: modes[position],
 			KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key)),
 		}
 	}
-	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.participant.options.Store.WriteRepairedBatch(ctx, order, writes) })
+	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.getGenerations().WriteRepairedBatch(ctx, order, writes, ids, a.decisions) })
 	for position := range writes {
 		// A segment may die during the job.
 		if !errors.Is(writes[position].Err, store.ErrDead) {

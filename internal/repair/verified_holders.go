@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
@@ -50,8 +51,8 @@ func (a *attempt) listVerifiedHolders(messages [][]byte) []verifiedHolders {
 // start one, and no check can tell which of two codewords a client wrote.
 func (a *attempt) selectRepairMode(item *Item, holders verifiedHolders) (store.RepairMode, error) {
 	config, dimension := a.plan.config, a.plan.Dimension
-	info, isStored := a.participant.options.Store.Stat(item.ID)
-	isReplacement, isVerified := a.plan.IsReplacement && isStored, CanVerify(config, holders.placed, dimension)
+	info := a.getGenerations().Stat(item.ID, item.Decision)
+	isReplacement, isVerified := a.plan.IsReplacement && info.Length > 0, CanVerify(config, holders.placed, dimension)
 	switch {
 	case !isReplacement && isVerified:
 		return store.Verified, nil
@@ -100,14 +101,19 @@ func (a *attempt) storeCheckedRanges(ctx context.Context, holderSets []verifiedH
 // markCheckedRanges raises the verified length of each of a holder's shares whose ranges have now all passed a check, up to the length that the plan states.
 func (a *attempt) markCheckedRanges(holderSets []verifiedHolders) error {
 	var errs []error
-	for position, info := range a.storedShares {
-		item := &a.items[position]
+	var ids []segment.ID
+	var keyBlocks []*segment.KeyBlock
+	for position, parts := range a.splitRanges(a.ranges.Bytes) {
+		item, info := &a.items[position], &a.storedShares[position]
 		if info.UnverifiedSince.IsZero() || !CanVerify(a.plan.config, holderSets[position].placed, a.plan.Dimension) && !a.isAcceptedByAge(position) {
 			continue
+		}
+		if len(parts.key) > 0 {
+			ids, keyBlocks = append(ids, item.ID), append(keyBlocks, (*segment.KeyBlock)(parts.key))
 		}
 		if a.participant.coverage.addItem(item, info.Generation, info.VerifiedLength) {
 			errs = append(errs, a.participant.options.Store.RaiseVerifiedLength(item.ID, info.Generation, item.ShareLength))
 		}
 	}
-	return errors.Join(errs...)
+	return errors.Join(append(errs, a.getGenerations().MarkVerified(ids, keyBlocks))...)
 }

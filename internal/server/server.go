@@ -28,6 +28,7 @@ import (
 	"github.com/tinmoor/coset/internal/grant/enforcer"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/renewal"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/repair/scheduler"
@@ -194,9 +195,14 @@ func (s *Server) startServices() (err error) {
 	}
 
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
+	renewalOptions := renewal.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Store: s.Store,
+		Entropy: s.options.Entropy, Logger: logger, IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
+	}
+	renewalHolder, renewalDriver := renewal.NewHolder(renewalOptions), renewal.NewDriver(renewalOptions)
 	s.collector = maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
-		MayHoldForeignShares: s.binding.mayHoldForeignShares,
+		MayHoldForeignShares: s.binding.mayHoldForeignShares, SelectErasable: renewalHolder.SelectErasable,
 		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID {
 			return s.CodewordChecker.CompareShares(ctx, placement, successor, lengths)
 		},
@@ -204,12 +210,15 @@ func (s *Server) startServices() (err error) {
 	s.scrubber = maintenance.NewDiskScrubber(s.Credentials, s.Store, logger)
 	s.Monitor = membership.New(membership.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger,
-		DiskID:             s.Store.GetDiskID(),
-		GetHeartbeat:       s.getHeartbeat,
-		GetLeaderMap:       s.CatalogService.GetLeaderMap,
-		GetRepairProgress:  s.getRepairProgress,
-		SetDeadLogEnd:      s.collector.SetDeadLogEnd,
-		ObserveGroupUpdate: func(update *catalog.GroupUpdate) { s.Scheduler.ObserveGroupUpdate(update) },
+		DiskID:            s.Store.GetDiskID(),
+		GetHeartbeat:      s.getHeartbeat,
+		GetLeaderMap:      s.CatalogService.GetLeaderMap,
+		GetRepairProgress: s.getRepairProgress,
+		SetDeadLogEnd:     s.collector.SetDeadLogEnd,
+		ObserveGroupUpdate: func(update *catalog.GroupUpdate) {
+			s.Scheduler.ObserveGroupUpdate(update)
+			renewalDriver.ObserveGroupUpdate(update)
+		},
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	shareapi.HasShares.Handle(s.TransportServer, s.handleHasShares)
@@ -243,7 +252,7 @@ func (s *Server) startServices() (err error) {
 	})
 
 	for _, run := range []func(context.Context){
-		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.CodewordChecker.Run, s.scrubber.Run, s.collector.Run,
+		s.monitorDisk, s.Monitor.Run, s.Scheduler.Run, s.CodewordChecker.Run, s.scrubber.Run, s.collector.Run, renewalHolder.Run, renewalDriver.Run,
 	} {
 		s.tasks.Go(func() { run(s.ctx) })
 	}

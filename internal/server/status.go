@@ -16,7 +16,7 @@ func (s *Server) getHeartbeat() membership.Heartbeat {
 	health, space := monitor.GetHealth(), monitor.GetSpace()
 	heartbeat := membership.Heartbeat{
 		Spare: s.Credentials.GetSelf().Spare, ShareTotal: s.Store.GetUsage().ShareCount,
-		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, Full: space.IsFull,
+		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, MissingKeyCount: s.Store.GetUsage().MissingKeyCount, Full: space.IsFull,
 		SpareBytes:      s.Credentials.GetConfig().ComputeSpareBytes(space.FreeBytes-space.ReservedBytes, space.TotalBytes),
 		DiskServiceTime: health.ServiceTime, DiskProbeTime: health.ProbeTime, SchedulingDelay: health.SchedulingDelay,
 		SpareReserveBytes: space.FreeBytes - space.ReservedBytes/2,

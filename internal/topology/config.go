@@ -84,6 +84,8 @@ type Timing struct {
 	SweepInterval time.Duration
 	// ScrubInterval is the time between the starts of two checks of all of a server's shares.
 	ScrubInterval time.Duration
+	// RenewalInterval is the time between the starts of two renewals of all key blocks; see GetRenewalInterval.
+	RenewalInterval time.Duration `cbor:",omitempty"`
 }
 
 // NewConfig returns a Config with the default code and timing for groups, sorted by ID, and selects the initial voters.

@@ -1,6 +1,9 @@
 package topology
 
-import "cmp"
+import (
+	"cmp"
+	"time"
+)
 
 // Override returns t with the non-zero durations of overrides.
 func (t Timing) Override(overrides Timing) Timing {
@@ -10,5 +13,9 @@ func (t Timing) Override(overrides Timing) Timing {
 	t.UploadExpiry = cmp.Or(overrides.UploadExpiry, t.UploadExpiry)
 	t.SweepInterval = cmp.Or(overrides.SweepInterval, t.SweepInterval)
 	t.ScrubInterval = cmp.Or(overrides.ScrubInterval, t.ScrubInterval)
+	t.RenewalInterval = cmp.Or(overrides.RenewalInterval, t.RenewalInterval)
 	return t
 }
+
+// GetRenewalInterval returns 0 if key blocks are renewed only on request.
+func (t Timing) GetRenewalInterval() time.Duration { return max(0, t.RenewalInterval) }

@@ -39,6 +39,8 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.ExposedIndexCount >= catalog.ExposureWarningCount,
 			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset rewrite on the older files",
 			"retired disks hold up to %d share indexes of one file, of the %d that reveal nothing", report.ExposedIndexCount, credentials.GetConfig().RandomCount)
+		addFinding(report.Renewal.IsStalled, "start the servers that are down, let moves end and resume repair; the coordinators' logs name the cause",
+			"the renewal of shares has run for over 3 days, with %s left", FormatCount(report.Renewal.DueSegmentCount, "segment", "segments"))
 		addFinding(report.UnexportedAuditCount >= catalog.AuditWarningCount,
 			"save the output of coset admin audit-log --json --after SEQUENCE, then run coset admin confirm-audit-export with its last sequence",
 			"%d audit records are not exported, and the log keeps only the last %d", report.UnexportedAuditCount, catalog.AuditCapacity)

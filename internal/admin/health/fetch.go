@@ -42,6 +42,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 	case catalogErr == nil:
 		placements := report.addCatalogStatus(config, status)
 		report.addScrubStatus(status)
+		report.Renewal = newRenewalReport(status)
 		report.addSpares(config, status)
 		report.BlockedBuckets, report.HasProtectedShares = status.BlockedBuckets, status.Map.HasProtectedShares
 		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))

@@ -68,6 +68,7 @@ type Report struct {
 	IsMarginUnknown bool          `json:"margin_unknown,omitempty"`
 	Repair          RepairReport  `json:"repair"`
 	Scrub           ScrubReport   `json:"scrub"`
+	Renewal         RenewalReport `json:"renewal"`
 	Groups          []GroupReport `json:"groups"`
 	Spares          []SpareReport `json:"spares,omitempty"`
 

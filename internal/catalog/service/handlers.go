@@ -36,6 +36,7 @@ func (s *Service) registerHandlers() {
 	s.registerVersionQueries()
 	registerHandler(s, catalog.DenialEndpoint, s.handleDenial)
 	s.registerSegmentQueries()
+	s.registerRenewalQueries()
 	s.registerCertificateQueries()
 }
 

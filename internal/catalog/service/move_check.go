@@ -35,7 +35,9 @@ func (s *Service) confirmMove(ctx context.Context, request *catalog.MoveRequest)
 	// No extent grows at a placement that has a successor, so these lengths are final.
 	probe, err := readLocal(s, func(view *queries.View) *shareapi.ProbeRequest {
 		probe := &shareapi.ProbeRequest{}
-		for _, id := range request.Segments {
+		statements, _ := view.GetDecisions(request.Segments)
+		for position, id := range request.Segments {
+			probe.Decisions.Add(position, statements[position].Decision)
 			probe.AddSegment(id, view.FindSegment(id).GetExtentLength())
 		}
 		return probe

@@ -82,6 +82,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, err
 		}
 	}
+	if mutation.IsForRenewal() {
+		if err := s.prepareRenewal(ctx, peer, &command.Request.Mutation); err != nil {
+			return nil, err
+		}
+	}
 	propose := s.proposeRequest
 	if mutation.RecordReads != nil {
 		propose = s.proposeNewReads

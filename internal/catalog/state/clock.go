@@ -22,6 +22,7 @@ func (t *execution) advanceClock(elapsed time.Duration) {
 	if t.Counters.Clock-t.Cluster.EpochStartedAt > t.Config.Timing.UploadWindow/epochsPerWindow {
 		t.startEpoch()
 	}
+	t.AdvanceRenewal()
 	budget := t.runDueTasks(tickBudget)
 	budget = t.AdvanceMoves(budget)
 	budget = t.ExpireTombstones(budget)

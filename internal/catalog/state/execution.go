@@ -173,6 +173,12 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		t.SetQuota(mutation.SetQuota)
 	case mutation.ConfirmAuditExport != nil:
 		return t.ConfirmAuditExport(*mutation.ConfirmAuditExport)
+	case mutation.RequestRenewal != nil:
+		return t.RequestRenewal()
+	case mutation.StartRenewalBatch != nil:
+		return t.StartRenewalBatch(mutation.StartRenewalBatch)
+	case mutation.DecideGenerations != nil:
+		return t.DecideGenerations(mutation.DecideGenerations)
 	case mutation.RecordScrubRequest != nil:
 		t.AppendAudit(catalog.AuditRequestScrub, "", "", "")
 	case mutation.RecordReads != nil:

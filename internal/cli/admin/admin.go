@@ -31,6 +31,7 @@ func NewCommand(flags *base.Flags) *cobra.Command {
 		newMaintenanceCommand(flags),
 		newDrainCommand(flags),
 		newRebalanceCommand(flags),
+		newRenewSharesCommand(flags),
 		newRepairCommand(flags),
 		newRestartCommand(flags),
 		newScrubCommand(flags),

@@ -27,6 +27,7 @@ type retiredDiskDocument struct {
 	Reason       string    `json:"reason,omitempty"`
 	RetiredAt    time.Time `json:"retired_at,omitzero"`
 	ExposesFiles bool      `json:"exposes_files"`
+	ExposesKeys  bool      `json:"exposes_current_keys"`
 	IsDestroyed  bool      `json:"destroyed"`
 	DestroyedAt  time.Time `json:"destroyed_at,omitzero"`
 	DestroyedBy  string    `json:"destroyed_by,omitempty"`
@@ -35,6 +36,9 @@ type retiredDiskDocument struct {
 type retiredDisksDocument struct {
 	Disks             []retiredDiskDocument `json:"disks"`
 	ExposedIndexCount int                   `json:"exposed_share_index_count"`
+	// ExposedKeyIndexCount counts only the key blocks of the generations in use.
+	ExposedKeyIndexCount int       `json:"exposed_key_index_count"`
+	KeysRenewedAt        time.Time `json:"keys_renewed_at,omitzero"`
 	// ToleratedIndexCount is the number of share indexes that reveal nothing of a file.
 	ToleratedIndexCount int       `json:"tolerated_share_index_count"`
 	RestorePoint        time.Time `json:"incomplete_since_restore_to,omitzero"`
@@ -113,11 +117,14 @@ func parseDiskIDs(arguments []string) (ids []topology.DiskID, err error) {
 
 func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Config) *retiredDisksDocument {
 	document := &retiredDisksDocument{Disks: []retiredDiskDocument{}, ExposedIndexCount: retired.ExposedIndexCount, ToleratedIndexCount: config.RandomCount}
-	document.RestorePoint = retired.GetRestorePoint()
+	document.RestorePoint, document.ExposedKeyIndexCount = retired.GetRestorePoint(), retired.ExposedIndexCount
+	if retired.KeysRenewedAt != 0 {
+		document.KeysRenewedAt, document.ExposedKeyIndexCount = retired.KeysRenewedAt.ToTime(), retired.ExposedKeyIndexCount
+	}
 	for _, disk := range retired.Disks {
 		entry := retiredDiskDocument{
 			ID: catalog.FormatDiskID(disk.ID), Server: disk.GetServerName(), Reason: disk.Reason, RetiredAt: disk.GetRetirementTime(),
-			ExposesFiles: disk.ExposesFiles, IsDestroyed: disk.DestroyedBy != "", DestroyedBy: disk.DestroyedBy,
+			ExposesFiles: disk.ExposesFiles, ExposesKeys: disk.ExposesFiles && !disk.HasOnlyOldKeys, IsDestroyed: disk.DestroyedBy != "", DestroyedBy: disk.DestroyedBy,
 		}
 		if disk.Server != nil {
 			entry.ShareIndex = &disk.ShareIndex
@@ -142,6 +149,8 @@ func (d *retiredDisksDocument) printTable(output io.Writer) error {
 		switch {
 		case disk.IsDestroyed:
 			state = fmt.Sprintf("destroyed, recorded by %s on %s", disk.DestroyedBy, disk.DestroyedAt.Format(time.DateOnly))
+		case disk.ExposesFiles && !disk.ExposesKeys:
+			state = "holds shares of existing files, with key shares of an old generation"
 		case disk.ExposesFiles:
 			state = "holds shares of existing files"
 		case disk.Server == "":
@@ -153,6 +162,9 @@ func (d *retiredDisksDocument) printTable(output io.Writer) error {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", disk.ID, cmp.Or(disk.Server, "-"), retiredAt, cmp.Or(disk.Reason, "-"), state)
 	}
 	fmt.Fprintf(table, "\nExposed share indexes of any one file: at most %d, of the %d that reveal nothing.\n", d.ExposedIndexCount, d.ToleratedIndexCount)
+	if !d.KeysRenewedAt.IsZero() {
+		fmt.Fprintf(table, "Of its key since the renewal of %s: at most %d.\n", d.KeysRenewedAt.Format(time.DateOnly), d.ExposedKeyIndexCount)
+	}
 	fmt.Fprint(table, base.DescribeUnrecordedDisks(d.RestorePoint))
 	return table.Flush()
 }

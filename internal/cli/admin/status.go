@@ -72,6 +72,9 @@ func printStatus(output io.Writer, report *health.Report) error {
 		fmt.Fprintf(table, "Repair:\t%s\n", formatRepair(report))
 		fmt.Fprintf(table, "Scrub:\t%s\n", report.Scrub.Format(time.Now()))
 	}
+	if renewal := report.Renewal.Format(time.Now()); renewal != "" {
+		fmt.Fprintf(table, "Renewal:\t%s\n", renewal)
+	}
 	if count := report.ReducedDimensionSegmentCount; count > 0 {
 		fmt.Fprintf(table, "Reduced:\t%s below the full dimension; see coset rewrite --reduced-only\n",
 			health.FormatCount(count, "segment is", "segments are"))

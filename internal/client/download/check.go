@@ -69,7 +69,7 @@ func (v *Version) CheckShares(ctx context.Context) ([]SegmentCheck, error) {
 	var checks []SegmentCheck
 	for _, pieces := range segments {
 		check, err := checkShares(ctx, pieces)
-		for count := 0; recovery.HasSelectedOtherHolders(err) && count < recovery.MaxSelectionCount; count++ {
+		for count := 0; (recovery.HasSelectedOtherHolders(err) || hasSelectedGeneration(err)) && count < recovery.MaxSelectionCount; count++ {
 			check, err = checkShares(ctx, pieces)
 		}
 		if err != nil {
@@ -134,7 +134,7 @@ func (s *openSegment) checkDeadRows(ctx context.Context, check *SegmentCheck, fi
 		if err == nil && f.received == allShares {
 			wrong, isDecided := segment.FindWrongRows(s.code, s.id, f.bodies, firstRow)
 			if check.Failed, check.IsDisputed = check.Failed.Union(wrong), check.IsDisputed || !isDecided; !wrong.IsEmpty() {
-				s.reportWrongShares(check.Servers, wrong)
+				s.reportWrongShares(check.Servers, wrong, f.generation)
 			}
 		}
 		if f.release(); ctx.Err() != nil {

@@ -37,12 +37,15 @@ type digestQuery struct {
 	unverified mrlrc.ShareSet
 	// overloadErr is a refusal that does not show that its server is unreachable.
 	overloadErr error
+	// labels, if set, are those of the fetch that the digests must confirm. hasOtherGeneration means that an answer could not.
+	labels             *fetchLabels
+	hasOtherGeneration bool
 }
 
-func newDigestQuery(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range) *digestQuery {
+func newDigestQuery(s *openSegment, servers []topology.ServerID, ranges []shareapi.Range, requested *segment.Generation) *digestQuery {
 	return &digestQuery{
 		segment: s, servers: servers, startTime: wait.GetMonotonicTime(),
-		message: shareapi.ReadDigest.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges}, nil),
+		message: shareapi.ReadDigest.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges, Generation: requested}, nil),
 		done:    make(chan *transport.Call, len(servers)), digests: make([]segment.RangeDigest, len(servers)),
 	}
 }
@@ -133,6 +136,8 @@ func (q *digestQuery) recordAnswer(call *transport.Call) {
 	body := call.Response.Body.GetBytes()
 	q.segment.downloader.fetchedBytes.Add(int64(len(body)))
 	switch {
+	case call.Err == nil && q.labels != nil && !q.labels.matchesHeader(call.Response.Header):
+		q.hasOtherGeneration = true
 	case call.Err == nil && len(body) == segment.DigestSize:
 		q.answered.Add(call.Tag)
 		q.digests[call.Tag] = segment.RangeDigest(body)

@@ -49,6 +49,7 @@ type fetchState struct {
 
 	// mutex guards the fields below, and bodies.
 	fetchPlan
+	fetchLabels
 	// refused holds the failed shares whose server answered. It is constant once isFinished is set.
 	refused mrlrc.ShareSet
 	// unverified holds the received shares that repair has not checked, in format 1 or in an exhaustive fetch.
@@ -76,7 +77,9 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 		f.signal, f.timer = make(chan struct{}, 1), time.NewTimer(maxHedgeMargin)
 	}
 	f.fetchState = fetchState{downloader: s.downloader, servers: servers, fetchPlan: fetchPlan{code: s.code, zone: s.downloader.zone, isExhaustive: isExhaustive}}
-	f.message = shareapi.Read.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges}, nil)
+	f.fetchLabels = newFetchLabels(s.source, ranges)
+	f.isExhaustive = isExhaustive || f.choice.isExhaustive
+	f.message = shareapi.Read.NewMessage(&shareapi.ReadRequest{Segment: s.id, Ranges: ranges, Generation: f.choice.requested}, nil)
 	for _, shareRange := range ranges {
 		f.bodyLength += int(shareRange.Length)
 	}
@@ -86,14 +89,14 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 	f.suspects, f.down, f.unconnected = s.downloader.classifyServers(servers)
 	f.suspects = f.suspects.Union(s.getAvoidedShares())
 	if !s.record.Descriptor.IsSigned {
-		f.digestSources = newDigestQuery(s, servers, ranges)
+		f.digestSources = newDigestQuery(s, servers, ranges, f.choice.requested)
 	}
 	return f
 }
 
 // run returns once bodies has rank k, or cannot reach it, or getDeadline has passed. With isUrgent, it requests spare
 // shares if the link has room for them.
-func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.Duration) error {
+func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.Duration) (err error) {
 	callContext := context.Background()
 	if f.bodyLength > transfer.BulkMessageSize {
 		f.message.Priority = transport.Bulk
@@ -107,6 +110,7 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 		f.startTime, f.hasSlot = wait.GetMonotonicTime(), true
 	}
 	f.flight.Reset(callContext, f.downloader.Window, f.servers, f.calls, f.bodyLength, isUrgent)
+	defer func() { err = f.selectGeneration(err) }()
 	defer f.finish()
 	fetchCount := f.downloader.fetchCount.Add(1)
 	defer f.downloader.fetchCount.Add(-1)
@@ -210,6 +214,9 @@ func (f *fetch) recordResponse(call *transport.Call) {
 	}
 	f.downloader.fetchedBytes.Add(int64(len(body)))
 	f.mutex.Lock()
+	if err == nil && !f.isFinished {
+		err = f.recordLabel(call.Tag, call.Response.Header)
+	}
 	if err == nil && !f.isFinished {
 		f.recordShareLocked(call, body, latency)
 	} else {

@@ -34,6 +34,8 @@ type source struct {
 	// progressTime is when a batch last completed.
 	progressTime atomic.Int64
 	holders      recovery.Holders
+	// generationChoice is nil until a fetch has met several generations.
+	generationChoice atomic.Pointer[generationChoice]
 }
 
 // openSegment reads rows of one piece: a whole segment of format 1 or 2, or a piece of an extent. It is safe for concurrent use.

@@ -16,6 +16,8 @@ type readRetry struct {
 	progress   *readProgress
 	backoff    wait.Backoff
 	retryCount int
+	// hasRepeatedForGeneration limits the retries that need neither a delay nor the catalog to one.
+	hasRepeatedForGeneration bool
 }
 
 // resolveServers returns the servers of the next attempt. A retry first asks the catalog whether the segment has moved.
@@ -43,6 +45,9 @@ func (r *readRetry) finishAttempt(ctx context.Context, attemptErr error) (isDone
 	case recovery.HasSelectedOtherHolders(attemptErr) && r.retryCount < recovery.MaxSelectionCount:
 		// The search refuses a wrong selection of holders only after about a second, so the timeout applies to each.
 		r.progress.time = wait.GetMonotonicTime()
+	case hasSelectedGeneration(attemptErr) && !r.hasRepeatedForGeneration:
+		r.hasRepeatedForGeneration = true
+		return false, nil
 	case wait.GetMonotonicTime() > r.progress.getDeadline():
 		return true, transfer.NewTimeoutError(s.downloader.Timeout, attemptErr)
 	default:

@@ -78,18 +78,18 @@ func (s *openSegment) recoverFromServers(
 		}
 	}
 	s.storeDecoder(decoder)
-	s.reportWrongShares(servers, wrong)
+	s.reportWrongShares(servers, wrong, f.generation)
 	spans[0].confirmed, spans[0].isDisputed = f.received.Subtract(f.unverified), !disputed.Subtract(wrong).IsEmpty()
 	return nil
 }
 
 // reportWrongShares avoids the shares that differ from an authenticated decode, and asks their
 // servers to drop them so that they are repaired.
-func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc.ShareSet) {
+func (s *openSegment) reportWrongShares(servers []topology.ServerID, wrong mrlrc.ShareSet, generation segment.Generation) {
 	d := s.downloader
 	d.recoveryCount.Add(1)
 	s.holders.AddFailedShares(wrong)
-	message := shareapi.ReportCorrupt.NewMessage(&shareapi.ReportCorruptRequest{Segment: s.id}, nil)
+	message := shareapi.ReportCorrupt.NewMessage(&shareapi.ReportCorruptRequest{Segment: s.id, Generation: generation}, nil)
 	for index := range wrong.All() {
 		d.Health.RecordSevereFault(servers[index], transfer.ReadOperation)
 		d.StartBackgroundWork()
@@ -106,7 +106,7 @@ func (s *openSegment) newHolderSearch() *recovery.Search {
 
 // startHolderQuery implements recovery.Search.StartQuery with the digests of the key blocks.
 func (s *openSegment) startHolderQuery(servers []topology.ServerID, shares mrlrc.ShareSet) recovery.Query {
-	query := newDigestQuery(s, servers, []shareapi.Range{{Length: segment.KeyBlockSize}})
+	query := newDigestQuery(s, servers, []shareapi.Range{{Length: segment.KeyBlockSize}}, nil)
 	query.requestDigests(shares)
 	return func(ctx context.Context) (holders, unverified mrlrc.ShareSet, err error) {
 		err = query.collectDigests(ctx, mrlrc.ShareSet{}, query.requested)

@@ -14,7 +14,7 @@ import (
 // or digests contradict each other.
 func (s *openSegment) verifyUnsigned(ctx context.Context, f *fetch, disagreeing mrlrc.ShareSet) error {
 	shape, query, agreeing := s.code.GetShape(), f.digestSources, f.received.Subtract(disagreeing)
-	query.unverified = f.unverified
+	query.unverified, query.labels = f.unverified, &f.fetchLabels
 	if err := query.collectDigests(ctx, agreeing, shape.GetAllShares().Subtract(disagreeing)); err != nil {
 		return err
 	}
@@ -29,6 +29,10 @@ func (s *openSegment) verifyUnsigned(ctx context.Context, f *fetch, disagreeing 
 	fetched, confirmed := agreeing.Union(disagreeing), agreeing.Union(query.answered)
 	if query.countToleratedLiars(confirmed) == toleratedLiarCount {
 		return nil
+	}
+	if query.hasOtherGeneration && f.choice.requested == nil {
+		s.generationChoice.Store(&generationChoice{requested: new(f.generation)})
+		return errMixedGenerations
 	}
 	reached := confirmed.Union(disagreeing)
 	if err := s.newHolderSearch().FindMissingShares(ctx, query.servers, shape.GetAllShares().Subtract(reached).Union(query.unverified)); err != nil {

@@ -82,9 +82,8 @@ func VerifyBlocks(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, da
 	})
 }
 
-// WriteFingerprints overwrites the fingerprints in data so that VerifyBlocks accepts it. Tests use
-// it to make shares of arbitrary contents. Repair must never call it: a target relies on the
-// fingerprints that it rebuilds.
+// WriteFingerprints overwrites the fingerprints in data so that VerifyBlocks accepts it. Renewal uses
+// it after its own checks. Repair must never call it: a target relies on the fingerprints that it rebuilds.
 func WriteFingerprints(code *mrlrc.Code, id ID, shareIndex int, shareOffset int64, data []byte) error {
 	return visitBlocks(code, id, shareIndex, shareOffset, data, func(block []byte, fingerprint uint64) bool {
 		setFingerprint(block, fingerprint)

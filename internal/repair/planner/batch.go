@@ -14,12 +14,19 @@ type Segment struct {
 	*catalog.IndexEntry
 	// Offset is 0, or for an extent the length that needs no work.
 	Offset int64
+	// IsKeyOnly limits the part to the key block.
+	IsKeyOnly bool
 	// Position orders the segments as they lie on the holders' disks.
 	Position uint64
 }
 
 // GetByteCount returns the length of the part in one share.
-func (s *Segment) GetByteCount() int64 { return s.ShareLength - s.Offset }
+func (s *Segment) GetByteCount() int64 {
+	if s.IsKeyOnly {
+		return segment.KeyBlockSize
+	}
+	return s.ShareLength - s.Offset
+}
 
 // SetOffset sets the Offset of an extent to the lowest of lengths, which servers have stated, if that ends a block of the share.
 func (s *Segment) SetOffset(lengths []int64) {

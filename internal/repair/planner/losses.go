@@ -34,9 +34,9 @@ type Loss struct {
 	Margin int
 }
 
-// NeedsOtherGroups reports whether the loss takes a global repair.
+// NeedsOtherGroups reports whether the loss takes a global repair. A key block from a local one would need a check of its whole share.
 func (l *Loss) NeedsOtherGroups(shape mrlrc.Shape, avoidsLocalRepair bool) bool {
-	return !l.Targets.IsEmpty() && (avoidsLocalRepair || l.Members.Count() < shape.GroupSize-1)
+	return !l.Targets.IsEmpty() && (avoidsLocalRepair || l.IsKeyOnly || l.Members.Count() < shape.GroupSize-1)
 }
 
 // Route names the placement whose index has some segments, and that for which a group must hold them. They differ in a move.
@@ -122,7 +122,7 @@ func newLossGroup(config *topology.Config, loss Loss, avoidsLocalRepair bool) (*
 		config: config, code: code, members: loss.Members, allMembers: loss.Members, allOthers: loss.Others,
 		margin: loss.Margin, segments: []Segment{loss.Segment}, byteCount: loss.GetByteCount(),
 	}
-	if avoidsLocalRepair && code.CanDetermine(loss.Others.GetIndexes().Subtract(loss.Targets), loss.Targets) {
+	if (avoidsLocalRepair || loss.IsKeyOnly) && code.CanDetermine(loss.Others.GetIndexes().Subtract(loss.Targets), loss.Targets) {
 		g.members = mrlrc.ShareSet{}
 	}
 	stored := g.members.Union(loss.Others.GetIndexes())

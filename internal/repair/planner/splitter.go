@@ -28,7 +28,7 @@ type shareRange struct {
 func NewSplitter(segments []Segment) *Splitter {
 	s := &Splitter{}
 	for _, next := range segments {
-		item := repair.Item{ID: next.ID, ShareLength: next.ShareLength, Offset: next.Offset, Length: next.GetByteCount()}
+		item := repair.Item{ID: next.ID, ShareLength: next.ShareLength, Offset: next.Offset, Length: next.GetByteCount(), Decision: next.Decision}
 		s.remaining = append(s.remaining, shareRange{item, next.Descriptor, next.Position})
 	}
 	slices.SortStableFunc(s.remaining, func(a, b shareRange) int { return cmp.Compare(a.position, b.position) })

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
@@ -115,8 +116,8 @@ func (f *Fleet) startNode(server topology.ServerID, options Options) *Node {
 }
 
 func (n *Node) handleProbe(_ context.Context, _ *identity.Peer, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
-	return shareapi.NewProbeResponse(request, n.Store.GetDiskID(), func(id segment.ID) shareapi.ShareDetails {
-		return shareservice.GetShareDetails(n.Store, id)
+	return shareapi.NewProbeResponse(request, n.Store.GetDiskID(), func(id segment.ID, decision segment.Decision) shareapi.ShareDetails {
+		return shareservice.GetShareDetails(n.Store, id, decision)
 	}), nil
 }
 
@@ -125,6 +126,13 @@ type fixedCatalog struct{ config *topology.Config }
 
 func (fixedCatalog) GetSegments(_ context.Context, ids []segment.ID) ([]topology.PlacementID, error) {
 	return slices.Repeat([]topology.PlacementID{1}, len(ids)), nil
+}
+
+func (fixedCatalog) GetDecisions(_ context.Context, ids []segment.ID) (statements []keyrenewal.Statement, _ error) {
+	for _, id := range ids {
+		statements = append(statements, keyrenewal.Statement{ID: id, Placement: 1})
+	}
+	return statements, nil
 }
 
 func (c fixedCatalog) RefreshMap(context.Context) (*topology.Map, error) {

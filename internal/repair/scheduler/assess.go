@@ -69,6 +69,9 @@ func (s *Scheduler) assessEntries(ctx context.Context, task *task, entries []cat
 			if entry.Descriptor.IsExtent {
 				s.assessExtent(&found, func(index int) shareapi.ShareDetails { return members.GetDetails(index, position) })
 			}
+			if members.HaveOnlyRows(found.Targets, position) {
+				found.Offset, found.IsKeyOnly = 0, true
+			}
 			result.losses = append(result.losses, found)
 		}
 	}

@@ -257,7 +257,7 @@ func isShareLost(err error) bool {
 func (s *Scheduler) removeLostSegments(run *batchRun, job *repair.Job, ranges *repair.Ranges) bool {
 	request := &shareapi.ProbeRequest{Placement: run.Placement}
 	for position, item := range job.Items {
-		survey.AddSegment(request, item.ID, &job.Descriptors[position], item.ShareLength)
+		survey.AddSegment(request, item.ID, &job.Descriptors[position], item.ShareLength, item.Decision)
 	}
 	result := s.probeServers(run.ctx, job.Plan.Helpers, request)
 	for server := range result.Failures {

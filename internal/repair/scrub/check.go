@@ -223,7 +223,7 @@ func (r *checkRun) buildBatch(b *batch, targets []topology.ServerID) *planner.Ba
 	if len(targets) == 0 {
 		built.Kind, built.Verifiers = planner.Check, intersectServers(b.unverified, b.holders)
 	}
-	if len(targets) == 0 && !r.isLimitedToVerifiable {
+	if len(targets) == 0 && !r.isLimitedToVerifiable && r.comparedServers == nil {
 		for position := range built.Segments {
 			built.Segments[position].Offset = 0
 		}

@@ -77,7 +77,7 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 		c.publishUpdate(ctx, update, nil)
 	case !isLengthKnown:
 		c.setDueTime(finding.Segment, now.Add(missingShareDelay))
-	case run.checkEntries(ctx, []*catalog.IndexEntry{entry}) != nil:
+	case c.addDecisions(ctx, []*catalog.IndexEntry{entry}) != nil, run.checkEntries(ctx, []*catalog.IndexEntry{entry}) != nil:
 	case run.hasFinding:
 		c.setDueTime(finding.Segment, now.Add(c.getDelay(idleDelay)))
 		run.scheduleRequestedRecheck(finding.Segment)

@@ -51,7 +51,7 @@ func (c *CodewordChecker) probeGroups(ctx context.Context, groups []topology.Gro
 	}
 	config, request := c.getConfig(), &shareapi.ProbeRequest{}
 	for _, held := range holdings {
-		survey.AddSegment(request, held.entry.ID, &held.entry.Descriptor, held.entry.ShareLength)
+		survey.AddSegment(request, held.entry.ID, &held.entry.Descriptor, held.entry.ShareLength, held.entry.Decision)
 	}
 	results := make([]*survey.Result, len(groups))
 	var probes sync.WaitGroup

@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair/planner"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -26,7 +27,7 @@ func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.
 		}
 	}
 	slices.SortFunc(entries, func(a, b *catalog.IndexEntry) int { return cmp.Compare(positions[a.ID], positions[b.ID]) })
-	if c.isPaused() {
+	if c.isPaused() || c.addDecisions(ctx, entries) != nil {
 		return nil
 	}
 	run := c.newCheckRun(placement, nil)
@@ -44,7 +45,12 @@ func (r *checkRun) listComparisonBatches(entries []*catalog.IndexEntry) (batches
 		b.code, _ = r.config.GetCode(dimension) // It accepts each of ListDimensions.
 		for _, entry := range entries {
 			if entry.Descriptor.Dimension == dimension {
-				b.entries, b.unverifiedParts = append(b.entries, entry), append(b.unverifiedParts, planner.Segment{IndexEntry: entry})
+				// Without a verified key block of the decided generation, only a quorum's acknowledgements let the source erase.
+				part := planner.Segment{IndexEntry: entry}
+				if share := generation.NewStore(r.options.Store).Stat(entry.ID, entry.Decision); share.LacksKey || share.VerifiedLength == 0 {
+					part.Offset = segment.KeyBlockSize
+				}
+				b.entries, b.unverifiedParts = append(b.entries, entry), append(b.unverifiedParts, part)
 			}
 		}
 		if len(b.entries) > 0 {
@@ -52,4 +58,22 @@ func (r *checkRun) listComparisonBatches(entries []*catalog.IndexEntry) (batches
 		}
 	}
 	return batches
+}
+
+// addDecisions completes entries that do not come from the catalog's index.
+func (c *CodewordChecker) addDecisions(ctx context.Context, entries []*catalog.IndexEntry) error {
+	if !c.options.Catalog.GetCachedMap().MayHaveGenerations() {
+		return nil
+	}
+	ids := make([]segment.ID, len(entries))
+	for position, entry := range entries {
+		ids[position] = entry.ID
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	statements, err := c.options.Catalog.GetDecisions(ctx, ids)
+	for position := range statements {
+		entries[position].Decision = statements[position].Decision
+	}
+	return err
 }

@@ -47,6 +47,8 @@ type Options struct {
 	MayHoldForeignShares func() bool
 	// CompareShares returns the keys of lengths whose shares are equal up to those lengths on this server and on successor, a server of placement.
 	CompareShares func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID
+	// SelectErasable, if set, returns those of ids, which have moved, whose generations this server may erase.
+	SelectErasable func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, ids []segment.ID) []segment.ID
 }
 
 // Collector is the only code that erases shares. New shares, the dead log, sweeps and the quarantine all feed one queue, and one

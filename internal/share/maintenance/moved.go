@@ -73,6 +73,7 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 	}
 	isVerified := map[segment.ID]bool{}
 	for key, moved := range moves {
+		var equal []segment.ID
 		for _, share := range c.selectVerifiedShares(ctx, key.successor, moved) {
 			// Of an extent, only the committed rows that this server has verified are compared.
 			info, _ := c.Store.Stat(share.id)
@@ -81,12 +82,18 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 				share.equalPlacement = key.placement
 			}
 			if share.equalPlacement == key.placement {
-				isVerified[share.id] = true
+				equal = append(equal, share.id)
 			} else {
 				c.queueComparison(share.id, comparison{key, comparedLength})
 			}
 		}
 		wait.SendSignal(c.comparisonSignal)
+		if c.SelectErasable != nil && len(equal) > 0 {
+			equal = c.SelectErasable(ctx, key.placement, key.successor, equal)
+		}
+		for _, id := range equal {
+			isVerified[id] = true
+		}
 	}
 	return isVerified
 }

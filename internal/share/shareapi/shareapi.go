@@ -4,6 +4,7 @@ package shareapi
 import (
 	"cmp"
 
+	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -60,6 +61,34 @@ type Range struct {
 
 // ReadRequest selects ranges whose lengths sum to at most transport.MaxBodySize.
 type ReadRequest struct {
+	Segment segment.ID
+	Ranges  []Range
+	// Generation, unless it is nil, is the only one that may be returned. Release 0.4.0 decodes a request only without it.
+	Generation *segment.Generation
+}
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r ReadRequest) MarshalCBOR() ([]byte, error) {
+	if r.Generation == nil {
+		return codec.Marshal(&unnamedRead{Segment: r.Segment, Ranges: r.Ranges}), nil
+	}
+	return codec.MarshalArray(2, r.Segment, r.Ranges, r.Generation), nil
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *ReadRequest) UnmarshalCBOR(encoded []byte) error {
+	const arrayOfTwo = 0x82
+	if *r = (ReadRequest{}); encoded[0] != arrayOfTwo {
+		return codec.UnmarshalArray(encoded, 2, &r.Segment, &r.Ranges, &r.Generation)
+	}
+	var unnamed unnamedRead
+	err := codec.Unmarshal(encoded, &unnamed)
+	r.Segment, r.Ranges = unnamed.Segment, unnamed.Ranges
+	return err
+}
+
+// unnamedRead spares the usual request the cost of codec.UnmarshalArray.
+type unnamedRead struct {
 	_       struct{} `cbor:",toarray"`
 	Segment segment.ID
 	Ranges  []Range
@@ -70,6 +99,9 @@ type ReadResponse struct {
 	// IsUnverified marks a share that repair stored without a check against other shares. It may be wrong
 	// although its server is honest.
 	IsUnverified bool `cbor:"1,keyasint,omitempty"`
+	// Generation is that of the returned bytes, and OtherGenerations are those that the server could return instead.
+	Generation       segment.Generation   `cbor:"2,keyasint,omitzero"`
+	OtherGenerations []segment.Generation `cbor:"3,keyasint,omitempty"`
 }
 
 // ProbeRequest lists segments of one placement.
@@ -80,6 +112,8 @@ type ProbeRequest struct {
 	// Lengths is empty, or has for each segment the share length from which it counts as stored. A caller must name the committed
 	// length of each extent, and may name 0 for other segments.
 	Lengths []int64 `cbor:",omitempty"`
+	// Decisions names the generation in which each segment counts as stored. A server uses its own decision if that is higher.
+	Decisions segment.DecisionList `cbor:",omitzero"`
 	// IncludesDetails requests ProbeResponse.Details. A server of the previous release returns none.
 	IncludesDetails bool `cbor:",omitempty"`
 	// Verify makes the server check every fingerprint of each share first. It is for administrators only.
@@ -113,6 +147,8 @@ type ShareDetails struct {
 	IsOpen bool
 	// Position orders the shares of one server as they lie on its disk.
 	Position uint64
+	// LacksKey is not encoded; see ProbeResponse.LacksKey.
+	LacksKey bool `cbor:"-"`
 }
 
 // ProbeResponse is what the server holds at the time of the request.
@@ -122,16 +158,22 @@ type ProbeResponse struct {
 	Stored []byte
 	// Unverified has the same bits for the stored shares that no codeword check has verified up to that length since their repair.
 	Unverified []byte `cbor:",omitempty"`
+	// LacksKey has the same bits for the shares that are not in Stored only because they lack the decided generation's key block.
+	LacksKey []byte `cbor:",omitempty"`
 	// Details is empty, or has an element for each segment.
 	Details []ShareDetails `cbor:",omitempty"`
 }
 
 // NewProbeResponse answers request. getDetails describes the server's share of a segment.
-func NewProbeResponse(request *ProbeRequest, disk topology.DiskID, getDetails func(segment.ID) ShareDetails) *ProbeResponse {
+func NewProbeResponse(request *ProbeRequest, disk topology.DiskID, getDetails func(segment.ID, segment.Decision) ShareDetails) *ProbeResponse {
 	response := &ProbeResponse{Disk: disk, Stored: make([]byte, (len(request.Segments)+7)/8)}
 	for index, id := range request.Segments {
-		details := getDetails(id)
-		if length := cmp.Or(request.GetLength(index), details.Length); details.Length > 0 && details.Length >= length {
+		details := getDetails(id, request.Decisions.Get(index))
+		switch length := cmp.Or(request.GetLength(index), details.Length); {
+		case details.Length == 0 || details.Length < length:
+		case details.LacksKey:
+			response.LacksKey = setBit(response.LacksKey, index)
+		default:
 			response.AddShare(index, details.VerifiedLength < length)
 		}
 		if request.IncludesDetails {
@@ -155,6 +197,9 @@ func (r *ProbeResponse) IsStored(index int) bool { return hasBit(r.Stored, index
 // IsUnverified reports whether that share is unverified.
 func (r *ProbeResponse) IsUnverified(index int) bool { return hasBit(r.Unverified, index) }
 
+// HasOnlyRows reports whether that share would be stored, but for its key block.
+func (r *ProbeResponse) HasOnlyRows(index int) bool { return hasBit(r.LacksKey, index) }
+
 // AddShare records that the server holds the share of the request's Segments[index].
 func (r *ProbeResponse) AddShare(index int, isUnverified bool) {
 	if r.Stored = setBit(r.Stored, index); isUnverified {
@@ -173,7 +218,11 @@ func setBit(bits []byte, index int) []byte {
 }
 
 // ReportCorruptRequest names the share of Segment on the receiving server.
-type ReportCorruptRequest struct{ Segment segment.ID }
+type ReportCorruptRequest struct {
+	Segment segment.ID
+	// Generation is that of the decode. A server that has decided on another one drops nothing.
+	Generation segment.Generation `cbor:",omitzero"`
+}
 
 // AbortRequest names the incomplete share of Descriptor on the receiving server.
 type AbortRequest struct{ Descriptor segment.Descriptor }

@@ -33,7 +33,7 @@ func TestEveryAppendNeedsItsTokenAndValidArguments(t *testing.T) {
 			return err
 		}
 		getDetails := func() shareapi.ShareDetails {
-			return shareservice.GetShareDetails(cluster.GetServer(servers[0]).Store, id)
+			return shareservice.GetShareDetails(cluster.GetServer(servers[0]).Store, id, segment.Decision{})
 		}
 
 		write := shareapi.WriteRequest{Descriptor: key.GetDescriptor(), ShareLength: int64(len(share)), Token: key.GetWriteToken(0)}

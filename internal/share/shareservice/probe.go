@@ -1,12 +1,14 @@
 package shareservice
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
 )
@@ -37,29 +39,48 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 			return nil, err
 		}
 	}
-	return shareapi.NewProbeResponse(request, s.options.Store.GetDiskID(), func(id segment.ID) shareapi.ShareDetails {
+	return shareapi.NewProbeResponse(request, s.options.Store.GetDiskID(), func(id segment.ID, decision segment.Decision) shareapi.ShareDetails {
 		if isHidden[id] {
 			return shareapi.ShareDetails{}
 		}
-		return GetShareDetails(s.options.Store, id)
+		return GetShareDetails(s.options.Store, id, decision)
 	}), nil
 }
 
-// GetShareDetails is store.Store.Stat in the form of a probe's answer.
-func GetShareDetails(shares *store.Store, id segment.ID) shareapi.ShareDetails {
-	info, _ := shares.Stat(id)
-	return shareapi.ShareDetails{Length: info.Length, VerifiedLength: info.VerifiedLength, IsOpen: info.IsOpen, Position: info.Generation}
+// GetShareDetails is generation.Store.Stat in the form of a probe's answer.
+func GetShareDetails(shares *store.Store, id segment.ID, decision segment.Decision) shareapi.ShareDetails {
+	share := generation.NewStore(shares).Stat(id, decision)
+	return shareapi.ShareDetails{Length: share.Length, VerifiedLength: share.VerifiedLength, IsOpen: share.IsOpen, Position: share.Generation, LacksKey: share.LacksKey}
+}
+
+func (s *Service) handleListGenerations(_ context.Context, peer *identity.Peer, ids *[]segment.ID) (*[]shareapi.Generations, error) {
+	if err := cmp.Or(peer.RequireServer(), s.options.Store.CheckHealth()); err != nil {
+		return nil, err
+	}
+	if len(*ids) > shareapi.MaxProbeCount {
+		return nil, errcode.New(errcode.Invalid, "the request names %d segments; the limit is %d", len(*ids), shareapi.MaxProbeCount)
+	}
+	answers := make([]shareapi.Generations, len(*ids))
+	for index, id := range *ids {
+		if info, isStored := s.options.Store.Stat(id); isStored {
+			answer := &answers[index]
+			answer.Length, answer.IsOpen, answer.DecisionNumber = info.Length, info.IsOpen, s.generations.GetDecision(id).Number
+			answer.Verified, answer.Unverified = s.generations.ListGenerations(id, &info)
+		}
+	}
+	return &answers, nil
 }
 
 // probeFailedDisk returns the shares whose key block is readable, as unverified. The response names no disk, so it acknowledges nothing.
 func (s *Service) probeFailedDisk(ctx context.Context, request *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error) {
 	keyBlock := make([]byte, segment.KeyBlockSize)
 	defer clear(keyBlock)
-	return shareapi.NewProbeResponse(request, 0, func(id segment.ID) shareapi.ShareDetails {
+	return shareapi.NewProbeResponse(request, 0, func(id segment.ID, decision segment.Decision) shareapi.ShareDetails {
 		if ctx.Err() != nil || s.options.Store.ReadAt(id, keyBlock, 0) != nil {
 			return shareapi.ShareDetails{}
 		}
-		return shareapi.ShareDetails{Length: GetShareDetails(s.options.Store, id).Length}
+		details := GetShareDetails(s.options.Store, id, decision)
+		return shareapi.ShareDetails{Length: details.Length, LacksKey: details.LacksKey}
 	}), ctx.Err()
 }
 
@@ -87,9 +108,10 @@ func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, 
 		return nil, err
 	}
 	s.reportCount.Add(1)
-	if peer.CanAdminister(info.Descriptor.Bucket) {
+	// A client of release 0.4.0 takes a share of another generation for a wrong one.
+	if peer.CanAdminister(info.Descriptor.Bucket) && s.generations.GetDecision(request.Segment).Generation == request.Generation {
 		s.options.Store.DropCorrupt(request.Segment, fmt.Errorf("reported by %s", peer.Name))
-		return &struct{}{}, nil
+		return &struct{}{}, s.generations.MarkUnverified(request.Segment, request.Generation)
 	}
 	s.options.Logger.Warn("a client reported a wrong share", "segment", request.Segment.String(), "client", peer.Name)
 	return &struct{}{}, s.verifyShares(ctx, request.Segment)

@@ -87,18 +87,44 @@ func (s *Service) readRanges(ctx context.Context, request *transport.Request, is
 		body.Release()
 		return transport.Response{}, err
 	}
-	return transport.Response{Header: s.selectReadHeader(read.Segment, info), Body: body}, nil
+	header, err := s.selectGeneration(read, &info, body.GetBytes())
+	if err != nil {
+		body.Release()
+		return transport.Response{}, err
+	}
+	return transport.Response{Header: header, Body: body}, nil
 }
 
-// selectReadHeader returns the encoded shareapi.ReadResponse. info is from before the read, which repair may have overlapped.
-func (s *Service) selectReadHeader(id segment.ID, info store.Info) []byte {
+// selectGeneration gives body the key block of one generation, and returns the encoded shareapi.ReadResponse.
+func (s *Service) selectGeneration(read *shareapi.ReadRequest, info *store.Info, body []byte) ([]byte, error) {
+	keyBlocks := make([]*segment.KeyBlock, 0, shareapi.MaxRangeCount)
+	for _, shareRange := range read.Ranges {
+		if shareRange.Offset == 0 && shareRange.Length > 0 {
+			keyBlocks = append(keyBlocks, (*segment.KeyBlock)(body))
+		}
+		body = body[shareRange.Length:]
+	}
+	selection, err := s.generations.SelectForClient(read.Segment, info.Descriptor.Dimension, read.Generation, keyBlocks...)
+	if err != nil {
+		return nil, err
+	}
+	switch isUnverified := selection.IsUnverified || s.isUnverified(read.Segment, info); {
+	case !selection.Generation.IsOriginal() || len(selection.Others) > 0:
+		return codec.Marshal(&shareapi.ReadResponse{IsUnverified: isUnverified, Generation: selection.Generation, OtherGenerations: selection.Others}), nil
+	case isUnverified:
+		return unverifiedHeader, nil
+	default:
+		return emptyHeader, nil
+	}
+}
+
+// isUnverified takes info from before the read, which repair may have overlapped.
+func (s *Service) isUnverified(id segment.ID, info *store.Info) bool {
 	if info.Descriptor.IsSigned && info.UnverifiedSince.IsZero() {
-		return emptyHeader
+		return false
 	}
-	if current, _ := s.options.Store.Stat(id); current.Generation != info.Generation || !info.UnverifiedSince.IsZero() {
-		return unverifiedHeader
-	}
-	return emptyHeader
+	current, _ := s.options.Store.Stat(id)
+	return current.Generation != info.Generation || !info.UnverifiedSince.IsZero()
 }
 
 // fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.

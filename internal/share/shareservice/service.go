@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/latency"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
@@ -66,6 +67,7 @@ type Service struct {
 	Reads, Writes Counters
 
 	options     Options
+	generations generation.Store
 	reportCount atomic.Int64
 	// storedHeader acknowledges a durable share.
 	storedHeader []byte
@@ -73,7 +75,7 @@ type Service struct {
 
 // New registers the share methods with options.Server.
 func New(options Options) *Service {
-	s := &Service{options: options, storedHeader: codec.Marshal(shareapi.WriteResponse{Disk: options.Store.GetDiskID()})}
+	s := &Service{options: options, generations: generation.NewStore(options.Store), storedHeader: codec.Marshal(shareapi.WriteResponse{Disk: options.Store.GetDiskID()})}
 	options.Server.Register(shareapi.Write.Method, s.newWriteHandlers())
 	options.Server.Register(shareapi.Append.Method, transport.Handlers{Inline: s.handleInlineAppend, Blocking: s.wrapTransfer(&s.Writes, s.handleAppend)})
 	handleRead := s.wrapTransfer(&s.Reads, s.handleRead)
@@ -86,6 +88,7 @@ func New(options Options) *Service {
 	shareapi.CheckErasure.Handle(options.Server, s.handleCheckErasure)
 	shareapi.CheckWritable.Handle(options.Server, s.handleCheckWritable)
 	shareapi.ListProtectedBuckets.Handle(options.Server, s.handleListProtectedBuckets)
+	shareapi.ListGenerations.Handle(options.Server, s.handleListGenerations)
 	shareapi.MarkDelete.Handle(options.Server, s.handleMarkDelete)
 	shareapi.Probe.Handle(options.Server, s.handleProbe)
 	shareapi.ReportCorrupt.Handle(options.Server, s.handleReportCorrupt)

@@ -49,6 +49,7 @@ func (s *Store) Erase(erasure Erasure) error {
 			s.Abort(id, origin)
 		}
 	}
+	keyErr := s.eraseKeyStates(ids)
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	records, err := s.findRecords(ids)
@@ -59,7 +60,7 @@ func (s *Store) Erase(erasure Erasure) error {
 	for _, share := range s.quarantined.RemoveShares(ids, erasure.Released) {
 		erased.files = append(erased.files, fileKey{name: share.GetFileName()})
 	}
-	if err := errors.Join(s.repeatFailedZeroing(), s.eraseData(erased)); err != nil || isTombstoneSaved {
+	if err := errors.Join(keyErr, s.repeatFailedZeroing(), s.eraseData(erased)); err != nil || isTombstoneSaved {
 		return err
 	}
 	// The erasure may have made room. On a disk that is still full, the tombstones stay in memory until Checkpoint saves them.
@@ -109,6 +110,9 @@ func (s *Store) CheckErasedSince(ids []segment.ID, since time.Time) error {
 }
 
 func (s *Store) checkKnownSharesErased(ids []segment.ID) error {
+	if err := s.keyTable.Flush(); err != nil {
+		return classifyDiskError(err)
+	}
 	returnedCount := len(s.listReturnedFiles())
 	// An entry is removed before its bytes, and the mutex is held until those are erased.
 	s.maintenanceMutex.Lock()
@@ -123,7 +127,7 @@ func (s *Store) checkKnownSharesErased(ids []segment.ID) error {
 		if err != nil {
 			return err
 		}
-		if isIncomplete || isComplete || s.IsQuarantined(id) {
+		if isIncomplete || isComplete || s.IsQuarantined(id) || s.keyTable.HasState(id) {
 			storedCount++
 		}
 	}

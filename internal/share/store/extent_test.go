@@ -520,11 +520,7 @@ func TestFormatRisesWithTheFirstExtent(t *testing.T) {
 func TestFormat4Opens(t *testing.T) {
 	const fixtureDirectory = "testdata/format4"
 	extended, rebuilt, open := newExtentShare(1, 6), newExtentShare(2, 3), newExtentShare(3, 5)
-	generation := attributes.Generation{Count: 1, Attempt: [8]byte{2}, RunHash: [32]byte{3}, Dimension: 54, Shift: 14}
-	expected := attributes.Attributes{
-		DataGeneration: attributes.Generation{Count: 4}, KeyGeneration: generation, Decision: attributes.Decision{RestoreEpoch: 5, LogIndex: 6},
-		RetainedUntil: 7, HasLegalHold: true,
-	}
+	expected := attributes.Attributes{RetainedUntil: 7, HasLegalHold: true}
 	if _, err := os.Stat(fixtureDirectory); *writesFixture && err != nil {
 		store, err := Open(newOptions(vfs.Default, fixtureDirectory))
 		require.NoError(t, err)

@@ -32,6 +32,7 @@ const (
 	shareNameFormat   = "share-%016x"
 	// incompleteNameFormat is the name of a share file or a quarantined file until all its bytes are durable.
 	incompleteNameFormat = "incomplete-%016x"
+	keyTableName         = "keys"
 	tombstonesName       = "tombstones"
 	deleteMarksName      = "delete-marks"
 	stateNameFormat      = "state-%s"
@@ -180,6 +181,9 @@ func (s *Store) loadDirectory() error {
 		return err
 	}
 	if s.tombstones, err = tombstone.Load(s.fs, s.getPath(tombstonesName), s.directory); disk.IsAccessError(err) {
+		return err
+	}
+	if err := s.loadKeyTable(); err != nil {
 		return err
 	}
 	if err := s.loadShares(listing); err != nil {

@@ -77,6 +77,8 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		// An erasure is finished, or one of the two cases above applies.
 		"loadDirectory: Erase", "loadLog: eraseData", "loadShareFiles: eraseData", "Compact: eraseData", "adoptFile: eraseData", "repeatFailedZeroing: eraseData",
 		"zeroGaps: eraseData",
+		// A quorum has another generation of the key block.
+		"blankInLog: modifyLog", "blankInFile: reopenForWriting", "flushPages: OpenReadWrite",
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.

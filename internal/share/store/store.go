@@ -29,6 +29,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/index"
+	"github.com/tinmoor/coset/internal/share/store/keytable"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/share/store/readahead"
 	"github.com/tinmoor/coset/internal/share/store/readcache"
@@ -87,6 +88,8 @@ type Usage struct {
 	QuarantinedCount, QuarantinedBytes int64
 	// DamageCount is the number of corrupt or unreadable shares dropped since Open.
 	DamageCount uint64
+	// MissingKeyCount is the number of times since Open that a share was found without the key block of its decided generation.
+	MissingKeyCount uint64
 }
 
 // Store is safe for concurrent use. The lock order is foreignSearch, restoreMutex, a staging's mutex (a repair's before
@@ -122,6 +125,11 @@ type Store struct {
 	restoreMutex  wait.Mutex
 	deleteMarks   *deletemark.File
 	foreignSearch foreignSearch
+
+	// A change of keyTable may take maintenanceMutex. verifyAllBlocks is Options.VerifyBlocks without the tolerance of loadKeyTable.
+	keyTable        *keytable.Table
+	verifyAllBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
+	missingKeyCount atomic.Uint64
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
@@ -174,7 +182,7 @@ func (s *Store) CheckHealth() error {
 
 // GetUsage returns the current counts. It does not wait for the disk.
 func (s *Store) GetUsage() Usage {
-	usage := Usage{DamageCount: s.damageCount.Load()}
+	usage := Usage{DamageCount: s.damageCount.Load(), MissingKeyCount: s.missingKeyCount.Load()}
 	usage.QuarantinedCount, usage.QuarantinedBytes = s.quarantined.GetCounts()
 	usage.IncompleteCount, usage.IncompleteBytes = s.stagings.GetCounts()
 	s.entryMutex.RLock()

@@ -35,7 +35,7 @@ type Result struct {
 func NewRequest(placement topology.PlacementID, entries []*catalog.IndexEntry) *shareapi.ProbeRequest {
 	request := &shareapi.ProbeRequest{Placement: placement}
 	for _, entry := range entries {
-		AddSegment(request, entry.ID, &entry.Descriptor, entry.ShareLength)
+		AddSegment(request, entry.ID, &entry.Descriptor, entry.ShareLength, entry.Decision)
 	}
 	return request
 }
@@ -50,7 +50,8 @@ func ListPointers(entries []catalog.IndexEntry) []*catalog.IndexEntry {
 }
 
 // AddSegment adds a segment to request, with its shareLength if it is an extent.
-func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segment.Descriptor, shareLength int64) {
+func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segment.Descriptor, shareLength int64, decision segment.Decision) {
+	request.Decisions.Add(len(request.Segments), decision)
 	if !descriptor.IsExtent {
 		shareLength = 0
 	}
@@ -112,6 +113,16 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 // GetDetails returns what the server of index has answered about the segment at position, if the request had IncludesDetails.
 func (r *Result) GetDetails(index, position int) shareapi.ShareDetails {
 	return r.responses[index].GetDetails(position)
+}
+
+// HaveOnlyRows reports whether all of indexes lack nothing but the key block of the segment at position.
+func (r *Result) HaveOnlyRows(indexes mrlrc.ShareSet, position int) bool {
+	for index := range indexes.All() {
+		if !r.responses[index].HasOnlyRows(position) {
+			return false
+		}
+	}
+	return !indexes.IsEmpty()
 }
 
 // GetDiskPosition returns the ShareDetails.Position of the first holder of the segment at position that has stated one, or 0.

@@ -76,6 +76,11 @@ func (t *Rules) removeIfEmptied(id topology.PlacementID) {
 	clusterMap.Placements = slices.DeleteFunc(clusterMap.Placements, func(placement topology.Placement) bool { return placement.ID == id })
 	t.DeleteRecord(schema.MakeKey(schema.TablePlacementTotals, uint64(id)))
 	t.DeleteRecord(schema.MakePlacementHistoryKey(id))
+	// Only another round finds the generations that the batch has not erased.
+	if clusterMap.MayHaveGenerations() && t.GetRenewalBatch(id).Number != 0 {
+		t.DeleteRecord(schema.MakeRenewalBatchKey(id))
+		t.startRound()
+	}
 }
 
 // AdvanceMoves removes emptied placements. It also completes the moves that were retargeted to their

@@ -24,17 +24,22 @@ func (t *Rules) StoreWrittenSegment(written *catalog.WrittenSegment, shareLength
 	if record.Descriptor.IsExtent {
 		shorter = t.FindSegment(id)
 	}
+	// The acknowledgements do not say which servers have the decided generation.
+	if shorter != nil && t.GetGenerationRecord(&t.Cluster.Map, shorter).Decision.Number != 0 {
+		return errcode.New(errcode.Stale, "the extent was closed and renewed during the write; write again")
+	}
 	placement, holders, err := t.CheckWrittenSegment(written, shorter)
 	if err != nil {
 		return err
 	}
 	registered := &schema.SegmentRecord{Record: *record, ShareLength: shareLength}
+	var generation schema.GenerationRecord
 	if shorter != nil {
 		// The acknowledgements cover all rows, so they also confirm a restored extent.
 		t.exposeBeforeConfirmation(placement.ID)
-		t.removeIndexEntry(shorter)
+		generation = t.removeIndexEntry(shorter)
 	}
-	t.insertSegment(id, registered, t.Config.CountShares()-holders.Count())
+	t.insertSegment(id, registered, t.Config.CountShares()-holders.Count(), generation)
 	if shorter != nil {
 		t.moveExposure(placement.ID, shorter.Sequence, registered, nil)
 	} else {
@@ -82,20 +87,23 @@ func (t *Rules) checkAcknowledgements(placement *topology.Placement, acknowledge
 }
 
 // insertSegment stores record, with a new entry in its placement's index.
-func (t *Rules) insertSegment(id segment.ID, record *schema.SegmentRecord, missingCount int) {
+func (t *Rules) insertSegment(id segment.ID, record *schema.SegmentRecord, missingCount int, generation schema.GenerationRecord) {
 	record.Sequence = t.AllocateSequence()
 	t.StoreRecord(schema.MakeSegmentKey(id), record)
 	t.StoreRecord(schema.MakeIndexKey(record.Record.Placement, record.Sequence),
 		&schema.IndexRecord{Descriptor: record.Record.Descriptor, ShareLength: record.ShareLength, MissingCount: missingCount})
 	t.countSegment(record, +1)
+	t.storeGenerationRecord(record, generation)
 }
 
-func (t *Rules) removeIndexEntry(record *schema.SegmentRecord) {
+// removeIndexEntry returns what the segment's next entry must carry.
+func (t *Rules) removeIndexEntry(record *schema.SegmentRecord) schema.GenerationRecord {
 	t.DeleteRecord(schema.MakeIndexKey(record.Record.Placement, record.Sequence))
 	if t.Cluster.WasRestored {
 		t.setUnconfirmed(record, false)
 	}
 	t.countSegment(record, -1)
+	return t.takeGenerationRecord(record)
 }
 
 func (t *Rules) countSegment(record *schema.SegmentRecord, sign int64) {
@@ -146,9 +154,9 @@ func (t *Rules) MoveSegments(request *catalog.MoveRequest) error {
 
 func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, from, to *topology.Placement, missingCount int) {
 	oldSequence := record.Sequence
-	t.removeIndexEntry(record)
+	generation := t.removeIndexEntry(record)
 	record.Record.Placement = to.ID
-	t.insertSegment(id, record, missingCount)
+	t.insertSegment(id, record, missingCount, generation)
 	leftGroups := slices.DeleteFunc(t.appendFormerTargets(slices.Clone(from.Groups), from.ID), to.HasGroup)
 	for _, group := range leftGroups {
 		t.appendStatement(group, catalog.Statement{ID: id, State: catalog.ShareMovedAway, Placement: to.ID, ShareLength: record.GetExtentLength()})

@@ -19,11 +19,16 @@ func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 	list, current := new(catalog.RetiredDisks), CollectCurrentDisks(&cluster.Map)
 	list.RestoredTo = cluster.RestoredTo
 	var exposing map[topology.DiskID]bool
-	exposing, list.ExposedIndexCount = v.findExposingDisks(current)
+	exposing, list.ExposedIndexCount = v.findExposingDisks(current, 0)
+	// A disk that left before the last complete round has no key block of a generation in use.
+	exposingKeys := map[topology.DiskID]bool{}
+	if list.KeysRenewedAt = catalog.Timestamp(cluster.Renewal.CompletedStartTime); list.KeysRenewedAt != 0 {
+		exposingKeys, list.ExposedKeyIndexCount = v.findExposingDisks(current, list.KeysRenewedAt)
+	}
 	for key := range ScanRecords[bool](v, schema.MakeKey(schema.TableRetiredDisk), schema.MakePrefixEnd(schema.MakeKey(schema.TableRetiredDisk))) {
 		if id := topology.DiskID(schema.GetLastNumber(key)); !current[id] {
 			disk := v.GetRetiredDisk(id)
-			disk.ExposesFiles = exposing[id]
+			disk.ExposesFiles, disk.HasOnlyOldKeys = exposing[id], exposing[id] && list.KeysRenewedAt != 0 && !exposingKeys[id]
 			list.Disks = append(list.Disks, *disk)
 		}
 	}
@@ -33,9 +38,9 @@ func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 	return list
 }
 
-// findExposingDisks returns the retired disks that may hold a share of an existing file, and the most share indexes of one file
+// findExposingDisks returns the disks, retired from the time since on, that may hold a share of an existing file, and the most share indexes of one file
 // that they hold. It reads only the disks that the placements' histories name, which excludes the destroyed ones.
-func (v *View) findExposingDisks(current map[topology.DiskID]bool) (exposing map[topology.DiskID]bool, maxIndexCount int) {
+func (v *View) findExposingDisks(current map[topology.DiskID]bool, since catalog.Timestamp) (exposing map[topology.DiskID]bool, maxIndexCount int) {
 	exposing = map[topology.DiskID]bool{}
 	for key, history := range ScanRecords[schema.PlacementHistory](v, schema.MakeKey(schema.TablePlacementHistory), schema.MakePrefixEnd(schema.MakeKey(schema.TablePlacementHistory))) {
 		for oldest := range ScanAfter[schema.IndexRecord](v, schema.TableIndex, schema.GetLastNumber(key), 0) {
@@ -44,7 +49,7 @@ func (v *View) findExposingDisks(current map[topology.DiskID]bool) (exposing map
 				if schema.GetLastNumber(oldest) > lastSequence || current[id] {
 					continue
 				}
-				if disk := v.GetRetiredDisk(id); disk.Server != nil {
+				if disk := v.GetRetiredDisk(id); disk.Server != nil && disk.RetiredAt >= since {
 					exposing[id] = true
 					exposed.Add(disk.ShareIndex)
 				}

@@ -2,6 +2,7 @@ package queries
 
 import (
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -42,7 +43,53 @@ func (v *View) ListPlacementSegments(request *catalog.IndexRequest) *catalog.Ind
 		}
 		page.Entries = append(page.Entries, record.MakeEntry(schema.GetLastNumber(key)))
 	}
+	v.addGenerations(request.Placement, page.Entries)
 	return page
+}
+
+// addGenerations completes entries, which are in the order of the placement's index.
+func (v *View) addGenerations(placement topology.PlacementID, entries []catalog.IndexEntry) {
+	if len(entries) == 0 {
+		return
+	}
+	round, records := v.GetCluster().Map.RenewalRound, map[uint64]schema.GenerationRecord{}
+	for key, record := range ScanRecords[schema.GenerationRecord](v, schema.MakeKey(schema.TableGeneration, uint64(placement), entries[0].Sequence),
+		schema.MakeKey(schema.TableGeneration, uint64(placement), entries[len(entries)-1].Sequence+1)) {
+		records[schema.GetLastNumber(key)] = *record
+	}
+	for position := range entries {
+		entry := &entries[position]
+		record := records[entry.Sequence]
+		entry.Decision, entry.IsDue = record.Decision, record.IsDue(entry.Sequence, round)
+	}
+}
+
+// GetGenerationRecord returns the zero value if the segment has none.
+func (v *View) GetGenerationRecord(clusterMap *topology.Map, record *schema.SegmentRecord) (generation schema.GenerationRecord) {
+	if clusterMap.MayHaveGenerations() {
+		v.LoadRecord(schema.MakeGenerationKey(record), &generation)
+	}
+	return generation
+}
+
+// GetDecisions returns the statement on each of ids, and the sequence of its index entry.
+func (v *View) GetDecisions(ids []segment.ID) (statements []keyrenewal.Statement, sequences []uint64) {
+	clusterMap := &v.GetCluster().Map
+	statements, sequences = make([]keyrenewal.Statement, len(ids)), make([]uint64, len(ids))
+	for index, id := range ids {
+		statements[index].ID = id
+		if record := v.FindSegment(id); record != nil {
+			statements[index], sequences[index] = record.MakeStatement(id, v.GetGenerationRecord(clusterMap, record).Decision), record.Sequence
+		}
+	}
+	return statements, sequences
+}
+
+// GetRenewalBatch returns the zero value if the placement has none.
+func (v *View) GetRenewalBatch(placement topology.PlacementID) *keyrenewal.Batch {
+	batch := new(keyrenewal.Batch)
+	v.LoadRecord(schema.MakeRenewalBatchKey(placement), batch)
+	return batch
 }
 
 // GetPlacementTotals returns the counts of a placement's index.
@@ -75,6 +122,7 @@ func (v *View) ListUnconfirmedSegments(placement topology.PlacementID, afterSequ
 			break
 		}
 	}
+	v.addGenerations(placement, entries)
 	return entries
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/topology"
@@ -35,6 +36,8 @@ type ClusterRecord struct {
 	RestoredBackupSequence uint64 `cbor:",omitempty"`
 	// AuditGaps holds what restores and recoveries have skipped, in ascending order.
 	AuditGaps []AuditGap `cbor:",omitempty"`
+	// Renewal needs format 5.
+	Renewal keyrenewal.Round `cbor:",omitzero"`
 	// MinRetentionEnd is the catalog time until which readers may rely on a retention that has since been reduced.
 	MinRetentionEnd time.Duration `cbor:",omitempty"`
 }

@@ -1,36 +1,19 @@
 // Package attributes defines the optional fields that store format 4 adds to a share's record, index entry and file header.
 package attributes
 
-import "github.com/tinmoor/coset/internal/codec"
-
-// Generation identifies the run that produced a share's key block or its rows. The zero value is the writer's.
-// Blocks whose generations differ in any field must never be combined.
-type Generation struct {
-	Count   uint64  `cbor:"1,keyasint,omitzero"`
-	Attempt [8]byte `cbor:"2,keyasint,omitzero"`
-	// RunHash covers the ranges and the runs that produced the blocks.
-	RunHash [32]byte `cbor:"3,keyasint,omitzero"`
-	// Dimension and Shift are set only for a key block whose dimension was raised above that of the descriptor.
-	Dimension int `cbor:"4,keyasint,omitzero"`
-	Shift     int `cbor:"5,keyasint,omitzero"`
-}
-
-// Decision numbers the catalog's choice of the generation to keep.
-type Decision struct {
-	RestoreEpoch uint64 `cbor:"1,keyasint,omitzero"`
-	LogIndex     uint64 `cbor:"2,keyasint,omitzero"`
-}
+import (
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
+)
 
 // Attributes is a CBOR map that follows the descriptor. The zero value has no encoding, which gives the record of format 3.
 type Attributes struct {
 	// VerifiedLength is the verified prefix of an extent's share that has a mark.
 	VerifiedLength int64 `cbor:"1,keyasint,omitzero"`
 	// IsAppended is set in the header of a file that holds only its writer's rows.
-	IsAppended     bool       `cbor:"2,keyasint,omitzero"`
-	DataGeneration Generation `cbor:"3,keyasint,omitzero"`
-	KeyGeneration  Generation `cbor:"4,keyasint,omitzero"`
-	// Decision is the highest that the server has acknowledged for the share.
-	Decision Decision `cbor:"5,keyasint,omitzero"`
+	IsAppended bool `cbor:"2,keyasint,omitzero"`
+	// RowHash is that of the segment.Generation of the share's rows. The key table has the generations of key blocks.
+	RowHash segment.RunHash `cbor:"8,keyasint,omitzero"`
 	// RetainedUntil, in Unix seconds, and HasLegalHold are the lock of the share's version.
 	RetainedUntil int64 `cbor:"6,keyasint,omitzero"`
 	HasLegalHold  bool  `cbor:"7,keyasint,omitzero"`

@@ -1,0 +1,108 @@
+// Package keyrenewal defines the catalog's messages for the renewal of shares. internal/renewal/README.md describes the protocol.
+package keyrenewal
+
+import (
+	"time"
+
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// MaxBatchLength is the largest number of segments in a batch or a DecideRequest. Client commits wait behind that log entry.
+const MaxBatchLength = 256
+
+// Statement is the catalog's decision on a segment. Only ID is set for one that is not registered.
+type Statement struct {
+	ID          segment.ID           `cbor:"1,keyasint"`
+	Placement   topology.PlacementID `cbor:"2,keyasint,omitzero"`
+	Dimension   int                  `cbor:"3,keyasint,omitzero"`
+	ShareLength int64                `cbor:"4,keyasint,omitzero"`
+	Decision    segment.Decision     `cbor:"5,keyasint,omitzero"`
+}
+
+// ListIDs returns the segment of each of statements.
+func ListIDs(statements []Statement) []segment.ID {
+	ids := make([]segment.ID, len(statements))
+	for index := range statements {
+		ids[index] = statements[index].ID
+	}
+	return ids
+}
+
+// Batch is the renewal in progress at one placement. Its Number is 0 if there is none.
+type Batch struct {
+	// Number is that of the child generation.
+	Number      uint64            `cbor:"1,keyasint,omitzero"`
+	Coordinator topology.ServerID `cbor:"2,keyasint"`
+	// Groups are those of the placement.
+	Groups []topology.GroupID `cbor:"3,keyasint,omitempty"`
+	// Parents are from the start of the batch, and have one dimension.
+	Parents []Statement `cbor:"4,keyasint,omitempty"`
+	// IsDecided means that no run may start. The batch stays until its coordinator has had the rejected generations erased.
+	IsDecided bool `cbor:"5,keyasint,omitzero"`
+}
+
+// StartRequest replaces the decided batch of a placement by one of those Segments that are still due there. Without segments it only ends that.
+type StartRequest struct {
+	Placement topology.PlacementID `cbor:"1,keyasint"`
+	Segments  []segment.ID         `cbor:"2,keyasint,omitempty"`
+}
+
+// DecideRequest asks for a new decision on segments of a placement, and marks its batch as decided.
+type DecideRequest struct {
+	Placement topology.PlacementID `cbor:"1,keyasint"`
+	Segments  []segment.ID         `cbor:"2,keyasint,omitempty"`
+	// Choices is the leader's, from its own query of the holders. It has an element for each of Segments.
+	Choices []Choice `cbor:"3,keyasint,omitempty"`
+}
+
+// Choice selects the generation of a segment that still has the given sequence in the index and the given decision.
+type Choice struct {
+	_                        struct{} `cbor:",toarray"`
+	Sequence, DecisionNumber uint64
+	Generation               segment.Generation
+	// IsRecovery means that the holders have less than rank k of the previous generation. Only then may a moving segment change it.
+	IsRecovery bool
+}
+
+// CheckBatchLength returns errcode.ErrInvalid for more than MaxBatchLength segments.
+func CheckBatchLength(segmentCount int) error {
+	if segmentCount > MaxBatchLength {
+		return errcode.New(errcode.Invalid, "the request names %d segments; the limit is %d", segmentCount, MaxBatchLength)
+	}
+	return nil
+}
+
+// RoundRequest starts a round: every segment that exists then is due until it has a newer generation.
+type RoundRequest struct{}
+
+// Round is the state of the latest round, whose number is topology.Map.RenewalRound.
+type Round struct {
+	// StartClock is in catalog time, and StartTime in Unix nanoseconds.
+	StartClock time.Duration `cbor:"1,keyasint,omitzero"`
+	StartTime  int64         `cbor:"2,keyasint,omitzero"`
+	// IsRunning holds until no segment is due and no batch is left. RunningSince is the StartClock of the first round since it was false.
+	IsRunning    bool          `cbor:"3,keyasint,omitzero"`
+	RunningSince time.Duration `cbor:"4,keyasint,omitzero"`
+	// CompletedStartTime is the StartTime of the last round that has ended. No key block in use is older.
+	CompletedStartTime int64 `cbor:"5,keyasint,omitzero"`
+}
+
+// Status is the catalog's view of renewal.
+type Status struct {
+	Round Round `cbor:"1,keyasint,omitzero"`
+	// RunningDuration is the catalog time since Round.RunningSince, or 0.
+	RunningDuration time.Duration `cbor:"2,keyasint,omitzero"`
+}
+
+// SelectGroup returns the group of placement whose coordinator renews it. The zones take turns, and a group that is mostly down is skipped.
+func SelectGroup(clusterMap *topology.Map, placement *topology.Placement) (_ topology.GroupID, exists bool) {
+	for step := range uint64(len(placement.Groups)) {
+		group := clusterMap.FindGroup(placement.Groups[(uint64(placement.ID)+clusterMap.RenewalRound+step)%uint64(len(placement.Groups))])
+		if group != nil && 2*group.CountUpServers() > len(group.Servers) {
+			return group.ID, true
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,147 @@
+package clusterrules
+
+import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+// RequestRenewal starts a round for an operator.
+func (t *Rules) RequestRenewal() error {
+	if err := t.Cluster.Map.RequireFormat5("the renewal of shares"); err != nil {
+		return err
+	}
+	t.startRound()
+	t.AppendAudit(catalog.AuditRequestRenewal, "", "", "keys_only=true")
+	return nil
+}
+
+func (t *Rules) startRound() {
+	cluster := t.EditCluster()
+	round := &cluster.Renewal
+	cluster.Map.RenewalRound, round.StartClock, round.StartTime = t.AllocateSequence(), t.Counters.Clock, int64(t.Counters.Time)
+	if !round.IsRunning {
+		round.IsRunning, round.RunningSince = true, round.StartClock
+	}
+	for _, placement := range cluster.Map.Placements {
+		t.editTotals(placement.ID, func(totals *catalog.PlacementTotals) { totals.DueCount = totals.SegmentCount })
+	}
+}
+
+// AdvanceRenewal ends a round that has no work left, and starts one when the schedule calls for it.
+func (t *Rules) AdvanceRenewal() {
+	hasWork := func(placement topology.Placement) bool {
+		totals := t.GetPlacementTotals(placement.ID)
+		return totals.DueCount > 0 || totals.HasBatch
+	}
+	if t.Cluster.Renewal.IsRunning && !slices.ContainsFunc(t.Cluster.Map.Placements, hasWork) {
+		round := &t.EditCluster().Renewal
+		round.IsRunning, round.RunningSince, round.CompletedStartTime = false, 0, round.StartTime
+	}
+	if interval := t.Config.Timing.GetRenewalInterval(); t.HasFormat5() && interval > 0 && t.Counters.Clock-t.Cluster.Renewal.StartClock >= interval {
+		t.startRound()
+	}
+}
+
+func (t *Rules) editTotals(placement topology.PlacementID, edit func(*catalog.PlacementTotals)) {
+	totals := t.GetPlacementTotals(placement)
+	edit(&totals)
+	t.storePlacementTotals(placement, &totals)
+}
+
+// takeGenerationRecord removes the generation of an index entry, and returns what the segment's next entry must carry.
+func (t *Rules) takeGenerationRecord(record *schema.SegmentRecord) schema.GenerationRecord {
+	taken, round := t.GetGenerationRecord(&t.Cluster.Map, record), t.Cluster.Map.RenewalRound
+	if taken != (schema.GenerationRecord{}) {
+		t.DeleteRecord(schema.MakeGenerationKey(record))
+	}
+	if taken.IsDue(record.Sequence, round) {
+		taken.DueRound = round
+		t.editTotals(record.Record.Placement, func(totals *catalog.PlacementTotals) { totals.DueCount-- })
+	}
+	return taken
+}
+
+func (t *Rules) storeGenerationRecord(record *schema.SegmentRecord, stored schema.GenerationRecord) {
+	if stored == (schema.GenerationRecord{}) {
+		return
+	}
+	t.StoreRecord(schema.MakeGenerationKey(record), &stored)
+	if stored.IsDue(record.Sequence, t.Cluster.Map.RenewalRound) {
+		t.editTotals(record.Record.Placement, func(totals *catalog.PlacementTotals) { totals.DueCount++ })
+	}
+}
+
+// findRenewedPlacement returns the placement, if the caller is in the group that renews it.
+func (t *Rules) findRenewedPlacement(id topology.PlacementID) (*topology.Placement, error) {
+	placement := t.Cluster.Map.FindPlacement(id)
+	if placement == nil || !t.Cluster.Map.MayHaveGenerations() {
+		return nil, errcode.New(errcode.Stale, "placement %d is not in the map, or no renewal has begun", id)
+	}
+	if group, exists := keyrenewal.SelectGroup(&t.Cluster.Map, placement); !exists || group != t.Request.Server.Group {
+		return nil, errcode.New(errcode.Stale, "the group of server %s does not renew placement %d now", t.Request.Server, id)
+	}
+	return placement, nil
+}
+
+// StartRenewalBatch gives the batch a number above all decisions, so that only a later one can reject its generation.
+func (t *Rules) StartRenewalBatch(request *keyrenewal.StartRequest) error {
+	placement, err := t.findRenewedPlacement(request.Placement)
+	if err != nil {
+		return err
+	}
+	if previous := t.GetRenewalBatch(placement.ID); previous.Number != 0 && !previous.IsDecided {
+		return errcode.New(errcode.Stale, "batch %d of placement %d is not decided", previous.Number, placement.ID)
+	}
+	batch := &keyrenewal.Batch{Coordinator: *t.Request.Server, Groups: placement.Groups}
+	for position, id := range request.Segments {
+		record := t.FindSegment(id)
+		if placement.Successor != 0 || record == nil || record.Record.Placement != placement.ID || slices.Contains(request.Segments[:position], id) {
+			continue
+		}
+		generation := t.GetGenerationRecord(&t.Cluster.Map, record)
+		if generation.IsDue(record.Sequence, t.Cluster.Map.RenewalRound) &&
+			(len(batch.Parents) == 0 || batch.Parents[0].Dimension == record.Record.Descriptor.Dimension) {
+			batch.Parents = append(batch.Parents, record.MakeStatement(id, generation.Decision))
+		}
+	}
+	t.editTotals(placement.ID, func(totals *catalog.PlacementTotals) { totals.HasBatch = len(batch.Parents) > 0 })
+	if len(batch.Parents) == 0 {
+		t.DeleteRecord(schema.MakeRenewalBatchKey(placement.ID))
+		return nil
+	}
+	batch.Number = t.AllocateSequence()
+	t.StoreRecord(schema.MakeRenewalBatchKey(placement.ID), batch)
+	return nil
+}
+
+// DecideGenerations gives a new decision to each segment that is unchanged since the leader's choice.
+func (t *Rules) DecideGenerations(request *keyrenewal.DecideRequest) error {
+	placement, err := t.findRenewedPlacement(request.Placement)
+	if err != nil {
+		return err
+	}
+	number := t.AllocateSequence()
+	for position, choice := range request.Choices[:min(len(request.Choices), len(request.Segments))] {
+		record := t.FindSegment(request.Segments[position])
+		if record == nil || record.Record.Placement != placement.ID || record.Sequence != choice.Sequence ||
+			t.GetGenerationRecord(&t.Cluster.Map, record).Decision.Number != choice.DecisionNumber {
+			continue
+		}
+		generation := t.takeGenerationRecord(record)
+		// The successor's groups may have rebuilt the previous generation, and their move could commit.
+		if generation.Decision.Number = number; placement.Successor == 0 || choice.IsRecovery {
+			generation.Decision.Generation = choice.Generation
+		}
+		t.storeGenerationRecord(record, generation)
+	}
+	if batch := t.GetRenewalBatch(placement.ID); batch.Number != 0 && !batch.IsDecided {
+		batch.IsDecided = true
+		t.StoreRecord(schema.MakeRenewalBatchKey(placement.ID), batch)
+	}
+	return nil
+}
