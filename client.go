@@ -3,6 +3,7 @@ package coset
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"io"
 	"net"
 	"sync"
@@ -121,6 +122,13 @@ func (c *Client) GetMemoryLimit() int64 { return c.engine.MemoryLimit }
 
 // GetCertificateExpiry returns when the client's certificate expires. The client installs a published renewal by itself.
 func (c *Client) GetCertificateExpiry() time.Time { return c.cluster.Credentials.GetSelf().NotAfter }
+
+// DeriveLocalSecret returns a key for data that a program keeps on this machine. It depends only on purpose, the cluster and the client's
+// private key, without which nobody can compute it.
+func (c *Client) DeriveLocalSecret(purpose string) [32]byte {
+	// Ed25519 signatures are deterministic, and nothing else signs a message with this label.
+	return sha256.Sum256(c.cluster.Credentials.SignMessage([]byte("coset local secret v1\x00" + c.GetClusterID() + "\x00" + purpose)).Value)
+}
 
 // GetStatistics returns the client's counters.
 func (c *Client) GetStatistics() Statistics {

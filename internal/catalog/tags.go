@@ -42,7 +42,8 @@ func (m *Mutation) UsesTags() bool { return m.SetTags != nil || m.GetAttachedTag
 
 // validateTags returns errcode.ErrInvalid unless the mutation's tags, if it has any, can belong to its version.
 func (m *Mutation) validateTags(config *topology.Config) error {
-	tags, bucket, version := m.GetAttachedTags(), m.DescribeAccess().Bucket, Tag{}
+	var version Tag
+	tags, bucket := m.GetAttachedTags(), m.DescribeAccess().Bucket
 	if tags != nil {
 		head := &m.GetWrittenSegment().Record.Descriptor
 		if version = GetTag(head.ComputeID()); tags.Record.Descriptor.Writer != head.Writer || tags.Record.Descriptor == *head {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -44,6 +45,8 @@ type clientConnection struct {
 	holder       requestHolder
 	// waitStart is the time since which the server has been expected to send a frame; zero if none is expected.
 	waitStart time.Duration
+	// longPollCount counts the calls with Message.IsLongPoll.
+	longPollCount int
 	// progressTime is Load.ProgressTime.
 	progressTime time.Duration
 	verifier     connectionVerifier
@@ -85,10 +88,12 @@ func (c *clientConnection) startCallLocked(ctx context.Context, call *Call) erro
 	c.calls[callID] = call
 	c.pendingBytes += call.message.frame.getPayloadSize()
 	call.startTime, call.stopWatch = wait.GetMonotonicTime(), nil
-	if c.waitStart == 0 {
-		c.waitStart = call.startTime
+	if call.Request.IsLongPoll {
+		c.longPollCount, c.isUnconfirmed = c.longPollCount+1, true // The health check sends one ping.
+	} else {
+		c.waitStart = cmp.Or(c.waitStart, call.startTime)
+		c.startVerificationLocked()
 	}
-	c.startVerificationLocked()
 	if ctx.Done() != nil {
 		call.stopWatch = context.AfterFunc(ctx, func() { c.cancelCall(callID, ctx.Err()) })
 	}
@@ -155,7 +160,9 @@ func (c *clientConnection) flush() {
 func (c *clientConnection) takeCallLocked(callID uint64, responseTime time.Duration) *Call {
 	call := c.calls[callID]
 	if call != nil {
-		delete(c.calls, callID)
+		if delete(c.calls, callID); call.Request.IsLongPoll {
+			c.longPollCount, responseTime = c.longPollCount-1, 0
+		}
 		c.recordCallEndLocked(&call.message.frame, max(responseTime-call.startTime, 0))
 		c.pendingBytes -= call.message.frame.getPayloadSize()
 		if call.stopWatch != nil {
@@ -173,7 +180,7 @@ func (c *clientConnection) cancelCall(callID uint64, err error) {
 		return
 	}
 	c.startFlush(c.sender.withdraw(&call.message))
-	if len(c.calls) == 0 {
+	if len(c.calls) == c.longPollCount && !call.Request.IsLongPoll {
 		// No response will end the wait, so a pong must.
 		c.sendPingLocked()
 	}
@@ -193,7 +200,7 @@ func (c *clientConnection) sendPingLocked() {
 func (c *clientConnection) recordProgressLocked(now time.Duration) {
 	c.waitStart, c.isUnconfirmed = 0, false
 	c.remote.backoff.Reset()
-	if len(c.calls) > 0 {
+	if len(c.calls) > c.longPollCount {
 		c.waitStart = now
 	}
 }

@@ -13,11 +13,13 @@ import (
 type Endpoint[In, Out any] struct {
 	Method   Method
 	Priority Priority
+	// IsLongPoll is that of Message.
+	IsLongPoll bool
 }
 
 // NewMessage encodes request, for use with Client.Go or with a body.
 func (e Endpoint[In, Out]) NewMessage(request *In, body []byte) Message {
-	return Message{Method: e.Method, Priority: e.Priority, Header: codec.Marshal(request), Body: body}
+	return Message{Method: e.Method, Priority: e.Priority, Header: codec.Marshal(request), Body: body, IsLongPoll: e.IsLongPoll}
 }
 
 // DecodeRequest decodes a request header. Malformed input gives errcode.ErrInvalid.

@@ -53,6 +53,8 @@ type Message struct {
 	Priority Priority
 	Header   []byte
 	Body     []byte
+	// IsLongPoll means that the server holds the request on purpose. Its wait is neither latency nor a sign of a silent server.
+	IsLongPoll bool
 }
 
 // Response is a handler's result. Whoever receives a Response owns Body, which is nil when empty.

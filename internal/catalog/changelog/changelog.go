@@ -2,7 +2,6 @@
 package changelog
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -21,9 +20,9 @@ const (
 // The RPCs of the change log.
 var (
 	// ListEndpoint is linearizable.
-	ListEndpoint = transport.Endpoint[Request, catalog.Reply[Page]]{Method: 0x2c0, Priority: transport.Interactive}
+	ListEndpoint = transport.Endpoint[Request, catalog.Reply[Page]]{Method: 0x2d8, Priority: transport.Interactive}
 	// AwaitEndpoint answers from a follower's own state, once the page has a change or a gap, or after MaxWait.
-	AwaitEndpoint = transport.Endpoint[Request, catalog.Reply[Page]]{Method: 0x2c1, Priority: transport.Interactive}
+	AwaitEndpoint = transport.Endpoint[AwaitRequest, catalog.Reply[Page]]{Method: 0x2d9, Priority: transport.Interactive, IsLongPoll: true}
 )
 
 // Kind says what has happened to the current version of a key.
@@ -62,15 +61,15 @@ type Change struct {
 // Cursor is the point in a bucket's log after the change with Sequence.
 type Cursor struct {
 	_ struct{} `cbor:",toarray"`
-	// Origin is the position of the bucket's creation, or of a later restore, which gives sequences to other changes again.
-	Origin   catalog.Position
+	// Origin identifies the log. It changes with the bucket's name, its creation, and a restore, which gives sequences to other changes again.
+	Origin   uint64
 	Sequence uint64
 }
 
 const cursorFormat = "%x-%d"
 
 // String returns the form that ParseCursor accepts.
-func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, uint64(c.Origin), c.Sequence) }
+func (c Cursor) String() string { return fmt.Sprintf(cursorFormat, c.Origin, c.Sequence) }
 
 // ParseCursor is the inverse of Cursor.String.
 func ParseCursor(text string) (cursor Cursor, err error) {
@@ -87,6 +86,9 @@ type Request struct {
 	After *Cursor `cbor:",omitempty"`
 }
 
+// AwaitRequest needs After.
+type AwaitRequest struct{ Request }
+
 // Validate returns errcode.ErrInvalid unless the request is within the limits.
 func (r *Request) Validate() error {
 	return (&catalog.ListRequest{Bucket: r.Bucket, Prefix: r.Prefix}).Validate()
@@ -102,7 +104,5 @@ type Page struct {
 	HasGap bool `cbor:",omitempty"`
 }
 
-// CompareProgress orders two pages by Next.
-func CompareProgress(a, b *Page) int {
-	return cmp.Or(cmp.Compare(a.Next.Origin, b.Next.Origin), cmp.Compare(a.Next.Sequence, b.Next.Sequence))
-}
+// IsEmpty reports whether the page has reached the end of the log without a change or a gap.
+func (p *Page) IsEmpty() bool { return len(p.Changes) == 0 && !p.IsTruncated && !p.HasGap }

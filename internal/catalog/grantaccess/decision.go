@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -211,4 +212,26 @@ func (d *Decision) scanOwnGrants(recipient, bucket string, after []byte) iter.Se
 			}
 		}
 	}
+}
+
+// FindWatchStart returns when the oldest grant was created that lets peer watch the keys in bucket that start with prefix. It returns
+// 0 if its certificate does. A recipient must not learn the names that were deleted before that time.
+func (d *Decision) FindWatchStart(peer *identity.Peer, bucket, prefix string) (catalog.Timestamp, error) {
+	const actions = grant.Read | grant.List
+	refusal := peer.RequireGrant(peer.CanList(bucket), "read or list", bucket)
+	if refusal == nil || peer.Kind != identity.Client {
+		return 0, refusal
+	}
+	if err := d.checkListing(peer.Name, &catalog.ListRequest{Bucket: bucket, Prefix: prefix}, actions); isNoGrant(err) {
+		return 0, refusal
+	} else if err != nil {
+		return 0, err
+	}
+	startTime := catalog.Timestamp(math.MaxInt64)
+	for id, signed := range d.ScanRecipientGrants(peer.Name, bucket, listCoveringScopes(prefix)) {
+		if record := d.FindGrant(bucket, id); record != nil && signed.Grant.Actions&actions != 0 && objectpath.CoversListing(signed.Grant.Prefix, prefix) {
+			startTime = min(startTime, record.CreatedAt)
+		}
+	}
+	return startTime, nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
@@ -52,6 +53,10 @@ func describeAccess(request any) catalog.Access {
 		return catalog.Access{Action: catalog.AuditRead, Bucket: request.Bucket, Key: request.Key}
 	case *catalog.ListRequest:
 		return catalog.Access{Action: catalog.AuditList, Bucket: request.Bucket, Key: request.Prefix}
+	case *changelog.Request:
+		return catalog.Access{Action: catalog.AuditList, Bucket: request.Bucket, Key: request.Prefix}
+	case *changelog.AwaitRequest:
+		return describeAccess(&request.Request)
 	case *catalog.ListVersionsRequest:
 		return describeAccess(&request.ListRequest)
 	case *catalog.ListUploadsRequest:
@@ -91,9 +96,10 @@ func (s *Service) auditRequest(ctx context.Context, peer *identity.Peer, request
 			}
 		}
 	}
-	switch {
+	switch _, isWatch := request.(*changelog.AwaitRequest); {
 	case code == errcode.Permission || code == errcode.WriteOnce || code == errcode.Locked:
 		s.recordDenial(ctx, peer, access)
+	case isWatch: // Its handler records it, but not for every change.
 	case code == errcode.OK && access.Action == catalog.AuditList:
 		return s.addReadRecord(ctx, newAuditRecord(peer, access, ""), queryRead)
 	case code == errcode.OK && peer.CanRead(access.Bucket) && hasPartOfOtherLab(value, peer.Name):

@@ -34,6 +34,7 @@ func (s *Service) registerHandlers() {
 	s.registerBucketQueries()
 	s.registerUploadQueries()
 	s.registerVersionQueries()
+	s.registerChangeQueries()
 	registerHandler(s, catalog.DenialEndpoint, s.handleDenial)
 	s.registerSegmentQueries()
 	s.registerRenewalQueries()

@@ -18,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/ordering"
 	"github.com/tinmoor/coset/internal/catalog/readlog"
+	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
 	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
@@ -65,6 +66,7 @@ type Service struct {
 	host              *consensus.Host
 	machine           *state.Machine
 	reads             *readlog.Log
+	changes           *changefeed.Feed
 	denials           denialLimiter
 	grants            *grantaccess.Voter
 	locks             *locks.Leader
@@ -92,8 +94,8 @@ func New(options Options) (*Service, error) {
 		options: options, admission: newAdmission(),
 		backups: backupSessions{sessions: map[uint64]*backupSession{}}, sparseRanges: make(chan *queries.KeyRange, 1),
 	}
-	s.reads = s.openReadLog()
-	s.machine = &state.Machine{OnRead: s.reads.ObserveCommit, OnConfig: s.applyConfig, OnPosition: s.observePosition}
+	s.reads, s.changes = s.openReadLog(), s.newChangeFeed()
+	s.machine = &state.Machine{OnRead: s.reads.ObserveCommit, OnConfig: s.applyConfig, OnPosition: s.observePosition, OnChanges: s.changes.WakeWaiters}
 	var err error
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,

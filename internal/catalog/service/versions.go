@@ -5,6 +5,9 @@ import (
 	"context"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/grantaccess"
+	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
 	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -83,5 +86,31 @@ func (s *Service) registerLocks() {
 			})
 			return err
 		},
+	})
+}
+
+// newChangeFeed precedes the start of the voter, which wakes the result's waiters.
+func (s *Service) newChangeFeed() *changefeed.Feed {
+	return changefeed.New(changefeed.Options{
+		Check: func(ctx context.Context, check func(*grantaccess.Decision) error) error {
+			return s.grants.Check(ctx, check)
+		},
+		Admit: func(ctx context.Context) (func(), error) { return admitRequest(ctx, s.admission.queries) },
+		RecordListing: func(ctx context.Context, peer *identity.Peer, request *changelog.Request) error {
+			return s.addReadRecord(ctx, newAuditRecord(peer, describeAccess(request), "watch"), queryRead)
+		},
+	})
+}
+
+func (s *Service) registerChangeQueries() {
+	registerQuery(s, changelog.ListEndpoint, requireClient,
+		func(view *queries.View, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
+			return changefeed.ReadPage(s.grants.NewDecision(view), peer, request)
+		})
+	registerHandler(s, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
+		if s.controller.Load() != nil {
+			return nil, errNotServing
+		}
+		return s.changes.AwaitChanges(ctx, peer, request.Request)
 	})
 }

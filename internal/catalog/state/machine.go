@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Machine implements consensus.StateMachine. The zero value is ready for Load.
@@ -34,8 +35,7 @@ type Machine struct {
 
 	published       atomic.Pointer[Summary]
 	grantGeneration atomic.Uint64
-	// nextPublication is closed by the next Publish. It is nil while nobody waits for that.
-	nextPublication atomic.Pointer[chan struct{}]
+	nextPublication wait.Broadcast
 }
 
 // Summary is the small part of the state that is kept in memory. It is immutable.
@@ -56,14 +56,7 @@ func (m *Machine) GetSummary() *Summary { return m.published.Load() }
 func (m *Machine) GetGrantGeneration() uint64 { return m.grantGeneration.Load() }
 
 // WatchState returns a channel that is closed when more commands have been applied.
-func (m *Machine) WatchState() <-chan struct{} {
-	for {
-		if signal := m.nextPublication.Load(); signal != nil {
-			return *signal
-		}
-		m.nextPublication.CompareAndSwap(nil, new(make(chan struct{})))
-	}
-}
+func (m *Machine) WatchState() <-chan struct{} { return m.nextPublication.Watch() }
 
 // Load implements consensus.StateMachine.
 func (m *Machine) Load(reader pebble.Reader) error {
@@ -111,9 +104,7 @@ func (m *Machine) Publish() {
 		m.OnChanges(m.applied.ChangedBuckets)
 	}
 	m.applied.ChangedBuckets = m.applied.ChangedBuckets[:0]
-	if signal := m.nextPublication.Swap(nil); signal != nil {
-		close(*signal)
-	}
+	m.nextPublication.Wake()
 	previous := m.published.Load()
 	if m.applied.Cluster == nil || previous != nil && previous.Map == &m.applied.Cluster.Map {
 		return

@@ -1,0 +1,183 @@
+// Package changefeed serves the buckets' change logs. Followers hold the requests of watchers, and answer from their own state,
+// so the leader's work does not depend on their number.
+package changefeed
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/grantaccess"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/wait"
+)
+
+const (
+	// maxWaiterCount is the number of requests that a voter holds at most.
+	maxWaiterCount = 65_536
+	// maxScannedCount bounds the work for a page of a prefix with few changes.
+	maxScannedCount = 10_000
+	// auditInterval is how often a voter records a watch that goes on.
+	auditInterval = time.Hour
+	// signalCount is the number of signals that the buckets share, by hash.
+	signalCount = 4096
+)
+
+var seed = maphash.MakeSeed()
+
+// errGap makes grantaccess.Voter.Check repeat a read linearizably, because a cursor may be ahead of this voter's state.
+var errGap = errors.New("the log lacks the cursor")
+
+// Options connects a Feed to its voter.
+type Options struct {
+	// Check is grantaccess.Voter.Check.
+	Check func(context.Context, func(*grantaccess.Decision) error) error
+	// Admit waits for a slot of the voter's queries.
+	Admit func(context.Context) (release func(), err error)
+	// RecordListing adds to the audit log.
+	RecordListing func(context.Context, *identity.Peer, *changelog.Request) error
+}
+
+// Feed is safe for concurrent use.
+type Feed struct {
+	Options
+	signals     [signalCount]wait.Broadcast
+	waiterCount atomic.Int64
+	auditTimes  *lru.Cache[watch, time.Time]
+}
+
+// watch is what an audit record says.
+type watch struct{ caller, bucket, prefix string }
+
+// New returns a Feed.
+func New(options Options) *Feed {
+	auditTimes, _ := lru.New[watch, time.Time](maxWaiterCount) // Fails only for a size below 1.
+	return &Feed{Options: options, auditTimes: auditTimes}
+}
+
+func (f *Feed) findSignal(bucket string) *wait.Broadcast {
+	return &f.signals[maphash.String(seed, bucket)%signalCount]
+}
+
+// WakeWaiters is state.Machine.OnChanges.
+func (f *Feed) WakeWaiters(buckets []string) {
+	for _, bucket := range buckets {
+		f.findSignal(bucket).Wake()
+	}
+}
+
+// AwaitChanges serves changelog.AwaitEndpoint. It checks the caller's grants again for every read.
+func (f *Feed) AwaitChanges(ctx context.Context, peer *identity.Peer, request changelog.Request) (*changelog.Page, error) {
+	defer f.waiterCount.Add(-1)
+	if f.waiterCount.Add(1) > maxWaiterCount {
+		return nil, errcode.New(errcode.Overloaded, "%d watchers wait at this voter", maxWaiterCount)
+	}
+	timer := time.NewTimer(changelog.MaxWait)
+	defer timer.Stop()
+	for {
+		changed := f.findSignal(request.Bucket).Watch()
+		page, err := f.readOwnState(ctx, peer, &request)
+		if err == nil {
+			err = f.recordWatch(ctx, peer, &request)
+		}
+		if err != nil || !page.IsEmpty() {
+			return page, err
+		}
+		select {
+		case <-changed:
+			request.After = &page.Next
+		case <-timer.C:
+			return page, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (f *Feed) readOwnState(ctx context.Context, peer *identity.Peer, request *changelog.Request) (page *changelog.Page, err error) {
+	err = f.Check(ctx, func(decision *grantaccess.Decision) error {
+		release, err := f.Admit(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+		if page, err = ReadPage(decision, peer, request); err == nil && page.HasGap {
+			return errGap
+		}
+		return err
+	})
+	if errors.Is(err, errGap) {
+		return page, nil
+	}
+	return page, err
+}
+
+func (f *Feed) recordWatch(ctx context.Context, peer *identity.Peer, request *changelog.Request) error {
+	current := watch{catalog.FormatCaller(peer.Name, catalog.GetPerson(ctx)), request.Bucket, request.Prefix}
+	if recordedAt, isKnown := f.auditTimes.Get(current); isKnown && time.Since(recordedAt) < auditInterval {
+		return nil
+	}
+	err := f.RecordListing(ctx, peer, request)
+	if err == nil {
+		f.auditTimes.Add(current, time.Now())
+	}
+	return err
+}
+
+// ReadPage validates and authorizes request, and answers it from the state of decision.
+func ReadPage(decision *grantaccess.Decision, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	startTime, err := decision.FindWatchStart(peer, request.Bucket, request.Prefix)
+	if err != nil {
+		return nil, err
+	}
+	counters := decision.GetCounters()
+	if counters.Position == 0 {
+		return nil, errcode.New(errcode.Invalid, "the change log needs catalog format 5")
+	}
+	if err := decision.CheckNotBlocked(request.Bucket); err != nil {
+		return nil, err
+	}
+	bucket, err := decision.GetBucketRecord(request.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	origin := schema.HashName(bucket.Name, fmt.Sprint(max(bucket.Changes.CreatedAt, counters.RestorePosition)))
+	end := changelog.Cursor{Origin: binary.BigEndian.Uint64(origin[:]), Sequence: bucket.Changes.End}
+	page, after := &changelog.Page{Next: end}, request.After
+	if after == nil || *after == end {
+		return page, nil
+	}
+	if page.HasGap = after.Origin != end.Origin || after.Sequence < bucket.Changes.Start || after.Sequence > end.Sequence; page.HasGap {
+		return page, nil
+	}
+	lower, upper := schema.MakeChangeKey(bucket.Name, after.Sequence+1), schema.MakeChangeKey(bucket.Name, end.Sequence+1)
+	for _, change := range queries.ScanRecords[changelog.Change](decision.View, lower, upper) {
+		if len(page.Changes) == catalog.MaxListLimit || change.Sequence > after.Sequence+maxScannedCount {
+			page.Next.Sequence, page.IsTruncated = change.Sequence-1, true
+			break
+		}
+		if !strings.HasPrefix(change.Key, request.Prefix) {
+			continue
+		}
+		if change.Time < startTime {
+			return &changelog.Page{Next: end, HasGap: true}, nil
+		}
+		page.Changes = append(page.Changes, *change)
+	}
+	return page, nil
+}
