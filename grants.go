@@ -36,6 +36,8 @@ type Grant struct {
 	Actions   GrantActions
 	// ExpiresAt is at most 10 years ahead, and is rounded down to a second.
 	ExpiresAt time.Time
+	// TrustsLimitedKeys is required if a limited key without this access to Bucket can certify Recipient. Its holder can then use the grant.
+	TrustsLimitedKeys bool
 }
 
 // GrantInfo describes a stored grant.
@@ -60,6 +62,7 @@ func (c *Client) CreateGrant(ctx context.Context, given Grant) (GrantID, error) 
 		return GrantID{}, err
 	}
 	unsigned := grant.Grant{Bucket: given.Bucket, Prefix: given.Prefix, Recipient: given.Recipient, Actions: given.Actions, ExpiresAt: given.ExpiresAt.Unix()}
+	unsigned.TrustsLimitedKeys = given.TrustsLimitedKeys
 	if err := catalog.ValidateGrant(&unsigned); err != nil {
 		return GrantID{}, err
 	}
@@ -73,6 +76,9 @@ func (c *Client) CreateGrant(ctx context.Context, given Grant) (GrantID, error) 
 	}
 	// The map brings the newest signed configuration, whose revocations the grant counts.
 	if err := runCatalog(ctx, c, func(ctx context.Context, _ struct{}) error { _, err := c.cluster.Catalog.RefreshMap(ctx); return err }, struct{}{}); err != nil {
+		return GrantID{}, err
+	}
+	if err := unsigned.CheckRecipientKeys(c.cluster.Credentials.GetConfig()); err != nil {
 		return GrantID{}, err
 	}
 	signed := grant.Sign(c.cluster.Credentials, unsigned)
@@ -111,8 +117,11 @@ func (c *Client) ListGrants(ctx context.Context, bucket string) iter.Seq2[GrantI
 func newGrantInfo(record *catalog.GrantRecord) GrantInfo {
 	stored := &record.Signed.Grant
 	return GrantInfo{
-		Grant: Grant{Bucket: stored.Bucket, Prefix: stored.Prefix, Recipient: stored.Recipient, Actions: stored.Actions, ExpiresAt: stored.GetExpiry()},
-		ID:    stored.ComputeID(), Creator: record.Creator, CreatedAt: record.CreatedAt.ToTime(), Revoked: record.RevocationSequence != 0, InForce: record.IsInForce,
+		Grant: Grant{
+			Bucket: stored.Bucket, Prefix: stored.Prefix, Recipient: stored.Recipient, Actions: stored.Actions, ExpiresAt: stored.GetExpiry(),
+			TrustsLimitedKeys: stored.TrustsLimitedKeys,
+		},
+		ID: stored.ComputeID(), Creator: record.Creator, CreatedAt: record.CreatedAt.ToTime(), Revoked: record.RevocationSequence != 0, InForce: record.IsInForce,
 	}
 }
 

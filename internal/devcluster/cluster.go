@@ -137,7 +137,7 @@ func Provision(options Options) (*Cluster, error) {
 	settings := map[string]any{"pid_file": pidFileName, "network_fault_file": "../../" + faultFileName}
 	maps.Copy(settings, options.ServerSettings)
 	plan := provision.ClusterPlan{Servers: servers, Timing: DefaultTiming, ServerSettings: settings}
-	issuer, err := provision.InitCluster(cluster.directory, plan, provision.Options{AllowSharedHosts: options.ZoneHosts != nil})
+	issuer, err := provision.InitCluster(cluster.directory, plan, provision.Options{AllowSharedHosts: options.ZoneHosts != nil, StoresPlainKey: true})
 	if err != nil {
 		return nil, err
 	}

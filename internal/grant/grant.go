@@ -101,6 +101,28 @@ type Grant struct {
 	ExpiresAt int64
 	Nonce     [16]byte
 	SignerKey identity.PublicKey
+	// TrustsLimitedKeys accepts that the holder of a limited key for Recipient can use the grant, although that key lacks the bucket.
+	TrustsLimitedKeys bool
+}
+
+// CheckRecipientKeys returns errcode.ErrPermission if the grant would give a limited key of config more than the root key has, without TrustsLimitedKeys.
+func (g *Grant) CheckRecipientKeys(config *topology.Config) error {
+	if g.TrustsLimitedKeys {
+		return nil
+	}
+	var permissions identity.Permission
+	for index, permission := range []identity.Permission{identity.Read, identity.List, identity.Write} {
+		if g.Actions&(1<<index) != 0 {
+			permissions |= permission
+		}
+	}
+	for _, key := range config.ListLabKeys(g.Recipient) {
+		if !identity.CanCertify(key, g.Bucket, permissions) {
+			return errcode.New(errcode.Permission, "the limited key %s can certify anyone as %s, and lacks %s; to give its holder that access too, "+
+				"the bucket's administrator creates the grant with --trust-limited-keys", key.Name, g.Recipient, identity.Grants{g.Bucket: permissions})
+		}
+	}
+	return nil
 }
 
 // Signed is a Grant with the signature of its SignerKey.

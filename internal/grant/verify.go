@@ -51,6 +51,9 @@ func (v *Verifier) CheckInForce(checked *Grant, id ID, signerCertificates [][]by
 	case checked.RecipientRevocationCount != countRevokedKeys(v.credentials.GetConfig(), checked.Recipient):
 		return errcode.New(errcode.Permission, "grant %s is for a revoked key of %s", id, checked.Recipient)
 	}
+	if err := checked.CheckRecipientKeys(v.credentials.GetConfig()); err != nil {
+		return err
+	}
 	signer, err := v.signers.VerifySigner(checked.SignerKey, signerCertificates)
 	if err == nil {
 		err = signer.RequireGrant(signer.CanAdminister(checked.Bucket), "admin", checked.Bucket)

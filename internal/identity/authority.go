@@ -81,6 +81,16 @@ func (a *Authority) GetCertificate() []byte { return a.chain[0].Raw }
 // IssueCertificate returns a PEM certificate file that binds publicKey to the
 // claims of peer, its Serial and NotAfter included.
 func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]byte, error) {
+	leaf, err := createLeaf(peer, publicKey, a.chain[0], a.key)
+	if err != nil {
+		return nil, err
+	}
+	newest, _ := a.splitCrossCertificates()
+	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, newest...)...), nil
+}
+
+// createLeaf returns the certificate of a server or a client, in DER.
+func createLeaf(peer Peer, publicKey ed25519.PublicKey, issuer *x509.Certificate, issuerKey ed25519.PrivateKey) ([]byte, error) {
 	template := &x509.Certificate{
 		SerialNumber: new(big.Int).SetUint64(peer.Serial),
 		Subject:      pkix.Name{CommonName: peer.Name},
@@ -93,12 +103,7 @@ func (a *Authority) IssueCertificate(peer Peer, publicKey ed25519.PublicKey) ([]
 	if peer.Kind == Server {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
-	leaf, err := x509.CreateCertificate(rand.Reader, template, a.chain[0], publicKey, a.key)
-	if err != nil {
-		return nil, err
-	}
-	newest, _ := a.splitCrossCertificates()
-	return encodeBlocks(certificateBlockType, append([][]byte{leaf}, newest...)...), nil
+	return x509.CreateCertificate(rand.Reader, template, issuer, publicKey, issuerKey)
 }
 
 // GetAuthorityName returns the name of the CA with the given DER certificate, which is

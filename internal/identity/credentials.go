@@ -108,7 +108,7 @@ func (c *Credentials) GetAppliedConfig() (config *topology.Config, signed []byte
 // VerifySignedConfig returns the configuration in signed if a currently trusted
 // CA vouches for it. It does not compare serials.
 func (c *Credentials) VerifySignedConfig(signed []byte) (*topology.Config, error) {
-	next, err := c.verifyTrustState(signed)
+	next, err := c.trust.Load().verifySuccessor(signed)
 	if err != nil {
 		return nil, err
 	}
@@ -117,52 +117,55 @@ func (c *Credentials) VerifySignedConfig(signed []byte) (*topology.Config, error
 
 // ApplySignedConfig verifies signed and makes it current if its serial is higher
 // than the current one and it keeps every revocation. The current serial is no error; a lower one is
-// errcode.ErrStale. File-backed credentials store the configuration.
+// errcode.ErrStale. With any serial, it adds the revocations of limited keys. File-backed credentials store the configuration.
 func (c *Credentials) ApplySignedConfig(signed []byte) error {
 	c.applyMutex.Lock()
 	defer c.applyMutex.Unlock()
-	next, err := c.verifyTrustState(signed)
+	current := c.trust.Load()
+	next, err := current.verifySuccessor(signed)
 	if err != nil {
 		return err
 	}
-	currentSerial := c.GetConfig().Serial
-	if applied, _ := c.GetAppliedConfig(); applied.Serial < next.config.Serial && next.config.Serial <= currentSerial {
-		c.applied.Store(next)
-		if c.source != nil && c.source.files.StoredConfig != c.source.files.SignedConfig && c.keyPair.Load().self.Kind == Server {
-			_ = c.source.storeConfig(signed) // After an error, a restarted server learns it from the others.
+	if next.config.Serial <= current.config.Serial {
+		c.applyKnownSerial(next)
+		if next.config.Serial == current.config.Serial {
+			return nil
 		}
+		return errcode.New(errcode.Stale, "configuration serial %d is lower than the current serial %d", next.config.Serial, current.config.Serial)
 	}
-	if next.config.Serial < currentSerial {
-		return errcode.New(errcode.Stale, "configuration serial %d is lower than the current serial %d", next.config.Serial, currentSerial)
-	}
-	if next.config.Serial == currentSerial {
-		return nil
-	}
-	if err := c.GetConfig().CheckSuccessor(next.config); err != nil {
+	if err := current.config.CheckSuccessor(next.config); err != nil {
 		return err
 	}
 	// A revocation takes effect even if the disk is full.
+	next = mergeTrustStates(current, next)
 	c.trust.Store(next)
 	c.applied.Store(next)
 	if c.source == nil {
 		return nil
 	}
 	// A client's directory may be read-only: it then fetches the configuration in every run.
-	if err := c.source.storeConfig(signed); err != nil && c.keyPair.Load().self.Kind == Server {
+	if err := c.source.storeConfig(next.signed); err != nil && c.keyPair.Load().self.Kind == Server {
 		return fmt.Errorf("store configuration serial %d: %w", next.config.Serial, err)
 	}
 	return nil
 }
 
-func (c *Credentials) verifyTrustState(signed []byte) (*trustState, error) {
-	next, err := parseTrustState(signed)
-	if err != nil {
-		return nil, err
+// applyKnownSerial is ApplySignedConfig for a configuration that is not newer than the trusted one.
+func (c *Credentials) applyKnownSerial(next *trustState) {
+	previousTrust, previousApplied := c.trust.Load(), c.applied.Load()
+	trust, applied := previousTrust.withRevocationsOf(next), mergeTrustStates(previousApplied, next)
+	c.trust.Store(trust)
+	c.applied.Store(applied)
+	// After an error, the next process learns the configuration from the servers.
+	switch {
+	case c.source == nil:
+	case c.source.files.StoredConfig == c.source.files.SignedConfig:
+		if trust != previousTrust {
+			_ = c.source.storeConfig(trust.signed)
+		}
+	case trust != previousTrust, applied != previousApplied && c.keyPair.Load().self.Kind == Server:
+		_ = c.source.storeConfig(applied.signed)
 	}
-	if err := c.trust.Load().verifySigner(next); err != nil {
-		return nil, errcode.New(errcode.Permission, "configuration serial %d is not trusted: %v", next.config.Serial, err)
-	}
-	return next, nil
 }
 
 // GetPeer verifies the certificate of a connection's peer and returns its claims.

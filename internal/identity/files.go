@@ -75,9 +75,9 @@ func readNewestConfig(files Files) (*trustState, error) {
 	case stored.config.ClusterID != installed.config.ClusterID:
 		return nil, errors.New(files.StoredConfig + " and " + files.SignedConfig + " belong to different clusters")
 	case stored.config.Serial > installed.config.Serial || stored.config.CheckSuccessor(installed.config) != nil:
-		return stored, nil
+		return stored.withRevocationsOf(installed), nil
 	}
-	return installed, nil
+	return installed.withRevocationsOf(stored), nil
 }
 
 func readTrustState(path string) (*trustState, error) {

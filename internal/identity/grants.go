@@ -114,9 +114,16 @@ func (g Grants) Subtract(other Grants) Grants {
 // ParseGrants parses a list such as "genomes:read+write,reference:read,operate".
 // Commas, semicolons or spaces separate the grants. Letter case is ignored.
 func ParseGrants(text string) (Grants, error) {
-	isSeparator := func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) }
+	return parseGrants(text, grantBucketPattern, MaxGrantCount)
+}
+
+func splitList(text string) []string {
+	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return r == ',' || r == ';' || unicode.IsSpace(r) })
+}
+
+func parseGrants(text string, bucketSyntax *regexp.Regexp, maxCount int) (Grants, error) {
 	grants := Grants{}
-	for _, field := range strings.FieldsFunc(strings.ToLower(text), isSeparator) {
+	for _, field := range splitList(text) {
 		if field == operateGrant || field == auditGrant {
 			grants[AllBuckets] |= 1 << slices.Index(permissionNames, field)
 			continue
@@ -124,15 +131,15 @@ func ParseGrants(text string) (Grants, error) {
 		bucket, names, _ := strings.Cut(field, ":")
 		for name := range strings.SplitSeq(names, "+") {
 			index := slices.Index(permissionNames, name)
-			if index < 0 || clusterPermissions&(1<<index) != 0 || !grantBucketPattern.MatchString(bucket) {
+			if index < 0 || clusterPermissions&(1<<index) != 0 || !bucketSyntax.MatchString(bucket) {
 				return nil, errcode.New(errcode.Invalid, "grant %q is invalid: expected BUCKET:list, BUCKET:read, BUCKET:write, BUCKET:read+write or BUCKET:admin, "+
 					"with * for all buckets, or %s or %s", field, operateGrant, auditGrant)
 			}
 			grants[bucket] |= 1 << index
 		}
 	}
-	if len(grants) > MaxGrantCount {
-		return nil, errcode.New(errcode.Invalid, "grants name %d buckets, and the limit is %d", len(grants), MaxGrantCount)
+	if len(grants) > maxCount {
+		return nil, errcode.New(errcode.Invalid, "grants name %d buckets, and the limit is %d", len(grants), maxCount)
 	}
 	return grants, nil
 }

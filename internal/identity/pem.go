@@ -14,6 +14,7 @@ const (
 	certificateBlockType = "CERTIFICATE"
 	privateKeyBlockType  = "PRIVATE KEY"
 	requestBlockType     = "CERTIFICATE REQUEST"
+	configBlockType      = "COSET SIGNED CONFIGURATION"
 )
 
 // GenerateKey returns a new private key, and its PKCS #8 PEM encoding.

@@ -40,9 +40,21 @@ func (c *Credentials) IsRenewalOf(certificatePEM []byte, previous *x509.Certific
 	return err == nil && key.Equal(previous.PublicKey) && chain[0].SerialNumber.Cmp(previous.SerialNumber) > 0
 }
 
+// AppendRenewalConfig returns certificatePEM, with the applied configuration if a limited key has issued it. The holder's own may not list that key.
+func (c *Credentials) AppendRenewalConfig(certificatePEM []byte) []byte {
+	peer, err := c.VerifyCertificate(certificatePEM)
+	if _, signed := c.GetAppliedConfig(); err == nil && peer.HasLimitedIssuer() {
+		return slices.Concat(certificatePEM, encodeBlocks(configBlockType, signed))
+	}
+	return certificatePEM
+}
+
 // InstallRenewal makes new connections use certificatePEM, if it renews this process's certificate, and reports whether it did.
 // File-backed credentials also store it. After a failure to store, the next process fetches it again.
 func (c *Credentials) InstallRenewal(certificatePEM []byte) (isInstalled bool, storeErr error) {
+	if blocks, err := decodeBlocks(configBlockType, certificatePEM); err == nil {
+		_ = c.ApplySignedConfig(blocks[0]) // Without it the certificate is refused, unless its key is known.
+	}
 	own := c.getKeyPair()
 	if !c.IsRenewalOf(certificatePEM, own.certificate.Leaf) || c.ReplaceCertificate(certificatePEM, own.keyPEM) != nil {
 		return false, nil
@@ -81,7 +93,7 @@ func (c *Credentials) NewRenewalTLSConfig(expected topology.ServerID) *tls.Confi
 // isFromThisCluster reports whether a present or earlier CA of the cluster may be the issuer of peer's certificate.
 func (s *trustState) isFromThisCluster(peer *Peer) bool {
 	mayLackEarliest := len(s.crossCertificates) >= maxChainLength-1 // Earlier releases kept no more than these.
-	return mayLackEarliest || slices.ContainsFunc(slices.Concat(s.authorities, s.crossCertificates), func(authority *x509.Certificate) bool {
+	return mayLackEarliest || peer.HasLimitedIssuer() || slices.ContainsFunc(slices.Concat(s.authorities, s.crossCertificates), func(authority *x509.Certificate) bool {
 		return authority.Issuer.CommonName == peer.Issuer
 	})
 }

@@ -30,6 +30,8 @@ type signedConfig struct {
 	// CrossCertificates link the signer to earlier CAs. EarlierCrossCertificates continues them beyond maxChainLength.
 	CrossCertificates        [][]byte
 	EarlierCrossCertificates [][]byte `cbor:",omitempty"`
+	// RevocationLists are signed by limited keys of Payload.
+	RevocationLists []revocationList `cbor:",omitempty"`
 }
 
 // SignConfig validates and signs config, whose first authority must be a.
@@ -108,5 +110,8 @@ func decodeTrustState(signed []byte) (*trustState, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newTrustState(slices.Clone(signed), config, authorities, crossCertificates), nil
+	if config, err = applyRevocationLists(config, envelope.RevocationLists); err != nil {
+		return nil, err
+	}
+	return newTrustState(slices.Clone(signed), envelope, config, authorities, crossCertificates), nil
 }

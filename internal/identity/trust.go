@@ -24,8 +24,11 @@ const (
 
 // trustState is one version of the cluster configuration, and what is derived from it. Only its caches change.
 type trustState struct {
-	signed            []byte
-	config            *topology.Config
+	signed   []byte
+	envelope signedConfig
+	config   *topology.Config
+	// limitedKeys indexes config.LimitedKeys by issuer name.
+	limitedKeys       map[string]*topology.LimitedKey
 	authorities       []*x509.Certificate
 	crossCertificates []*x509.Certificate
 	// successors is the longest verified chain of cross-certificates from a later CA to one of authorities.
@@ -34,9 +37,16 @@ type trustState struct {
 	peers *lru.Cache[[sha256.Size]byte, *Peer]
 }
 
-func newTrustState(signed []byte, config *topology.Config, authorities, crossCertificates []*x509.Certificate) *trustState {
+func newTrustState(signed []byte, envelope signedConfig, config *topology.Config, authorities, crossCertificates []*x509.Certificate) *trustState {
 	peers, _ := lru.New[[sha256.Size]byte, *Peer](peerCacheSize) // Fails only for a size below 1.
-	return &trustState{signed: signed, config: config, authorities: authorities, crossCertificates: crossCertificates, peers: peers}
+	limitedKeys := map[string]*topology.LimitedKey{}
+	for index := range config.LimitedKeys {
+		limitedKeys[config.LimitedKeys[index].GetIssuerName()] = &config.LimitedKeys[index]
+	}
+	return &trustState{
+		signed: signed, envelope: envelope, config: config, limitedKeys: limitedKeys,
+		authorities: authorities, crossCertificates: crossCertificates, peers: peers,
+	}
 }
 
 func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
@@ -45,6 +55,18 @@ func newCertificatePool(certificates []*x509.Certificate) *x509.CertPool {
 		pool.AddCert(certificate)
 	}
 	return pool
+}
+
+// verifySuccessor parses signed, and applies verifySigner.
+func (s *trustState) verifySuccessor(signed []byte) (*trustState, error) {
+	next, err := parseTrustState(signed)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.verifySigner(next); err != nil {
+		return nil, errcode.New(errcode.Permission, "configuration serial %d is not trusted: %v", next.config.Serial, err)
+	}
+	return next, nil
 }
 
 // verifySigner returns an error unless a CA of s signed next, or cross-certified its signer.
@@ -88,7 +110,11 @@ func (s *trustState) verifyPeer(chain []*x509.Certificate) (*Peer, error) {
 	if err := checkExpiry(peer); err != nil {
 		return nil, err
 	}
-	if peer.authorityKeys, err = s.verifyChain(chain[0], chain[1:]); err != nil {
+	if peer.HasLimitedIssuer() {
+		if err := VerifyLimitedCertificate(s.limitedKeys[peer.Issuer], chain[0], peer); err != nil {
+			return nil, err
+		}
+	} else if peer.authorityKeys, err = s.verifyChain(chain[0], chain[1:]); err != nil {
 		return nil, errcode.New(errcode.Permission, "the certificate of %s is not valid under this cluster's CA: %w", peer.GetSubject(), err)
 	}
 	if takeover != nil {
@@ -106,6 +132,9 @@ func (s *trustState) checkPeer(peer *Peer) error {
 	}
 	if peer.IsRevoked(s.config) {
 		return errcode.New(errcode.Permission, "the certificate of %s is revoked: ask the cluster's operator for a new one", peer.GetSubject())
+	}
+	if peer.HasLimitedIssuer() {
+		return checkLimitedIssuer(s.limitedKeys[peer.Issuer], peer)
 	}
 	if !slices.ContainsFunc(peer.authorityKeys, s.hasAuthority) {
 		return errcode.New(errcode.Permission, "the certificate of %s is from a retired CA: ask the cluster's operator to renew it", peer.GetSubject())

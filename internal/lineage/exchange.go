@@ -18,6 +18,8 @@ const ExchangeTimeout = 3 * time.Second
 type Query struct {
 	KnownConfigSerial uint64
 	KnownLineage      *topology.Lineage `cbor:",omitempty"`
+	// KnownRevocationDigest is topology.LimitedRevocations.Digest. It is nil without limited keys, and from release 0.4.0.
+	KnownRevocationDigest *uint64 `cbor:",omitempty"`
 }
 
 // Update holds what the sender of a Query lacks. It is signed throughout, so any server may pass it on.
@@ -59,13 +61,25 @@ var ExchangeEndpoint = transport.Endpoint[ExchangeRequest, ExchangeResponse]{Met
 // NewQuery describes the tracker's state.
 func (t *Tracker) NewQuery() Query {
 	applied, _ := t.credentials.GetAppliedConfig()
-	return Query{KnownConfigSerial: applied.Serial, KnownLineage: t.GetState().Current}
+	query := Query{KnownConfigSerial: applied.Serial, KnownLineage: t.GetState().Current}
+	if len(applied.LimitedKeys) > 0 {
+		query.KnownRevocationDigest = &applied.Limited.Digest
+	}
+	return query
+}
+
+// MayLack reports whether config is newer than the sender's, or has other revocations of limited keys.
+func (q *Query) MayLack(config *topology.Config) bool {
+	if config.Serial != q.KnownConfigSerial {
+		return config.Serial > q.KnownConfigSerial
+	}
+	return config.Limited.Count > 0 && q.KnownRevocationDigest != nil && *q.KnownRevocationDigest != config.Limited.Digest
 }
 
 // AnswerQuery returns what the sender of query lacks.
 func (t *Tracker) AnswerQuery(query *Query) (update Update) {
 	state := t.GetState()
-	if applied, signed := t.credentials.GetAppliedConfig(); applied.Serial > query.KnownConfigSerial {
+	if applied, signed := t.credentials.GetAppliedConfig(); query.MayLack(applied) {
 		update.SignedConfig = signed
 	}
 	if known := query.KnownLineage; state.Current.GetIndex() > known.GetIndex() || state.Current.ConflictsWith(known) || state.HasConflict() {

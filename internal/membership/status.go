@@ -31,6 +31,8 @@ type Status struct {
 	TotalBytes      int64  `json:"total_bytes"`
 	Version         string `json:"version,omitempty"`
 	ConfigSerial    uint64 `json:"config_serial"`
+	// LimitedRevocationCount is topology.LimitedRevocations.Count of that configuration.
+	LimitedRevocationCount int `json:"-" cbor:"LimitedRevocationCount,omitempty"`
 	// MaxCatalogFormat is the newest format of the catalog that the server reads.
 	MaxCatalogFormat int `json:"max_catalog_format"`
 	// ReservedBytes is the part of FreeBytes that no share may take.

@@ -80,7 +80,13 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 	}
 	peer.Serial, peer.Withdrawals = i.allocateSerial(), i.config.Withdrawals[peer.GetSubject()]
 	peer.MinValidSerial = i.config.Revocations[peer.GetSubject()] + 1
-	if files[config.CertificateFileName], err = i.authority.IssueCertificate(peer, publicKey); err != nil {
+	if i.limited != nil {
+		files[config.CertificateFileName], err = i.issueLimitedCertificate(peer, publicKey)
+	} else {
+		i.updateExclusions(&peer)
+		files[config.CertificateFileName], err = i.authority.IssueCertificate(peer, publicKey)
+	}
+	if err != nil {
 		return nil, err
 	}
 	i.bundles = append(i.bundles, bundle{peer: peer, publicKey: publicKey, files: files})
@@ -148,12 +154,12 @@ func forEachBundle(bundles []bundle, visit func(bundle) error) error {
 	return group.Wait()
 }
 
-// writeFiles writes files, by relative name, into directory. Only the owner can read a private key.
+// writeFiles writes files, by relative name, into directory. Only the owner can read a private key or a passphrase.
 func writeFiles(directory string, files map[string][]byte) error {
 	for name, contents := range files {
 		path := filepath.Join(directory, name)
 		mode := fs.FileMode(0o644)
-		if strings.HasSuffix(name, config.KeyFileName) {
+		if strings.HasSuffix(name, config.KeyFileName) || strings.HasSuffix(name, passphraseExtension) {
 			mode = 0o600
 		}
 		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {

@@ -1,8 +1,6 @@
 package provision
 
 import (
-	"slices"
-
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -16,13 +14,22 @@ func (i *Issuer) EnrolClients(entries []ClientEntry) error {
 	return i.enrolClients(entries, i.options.Lifetime != 0 && !i.options.MakesPermanent)
 }
 
-func (i *Issuer) enrolClients(entries []ClientEntry, isTemporary bool) error {
+func refuseRepeatedClients(entries []ClientEntry) error {
 	isListed := map[string]bool{}
 	for _, entry := range entries {
 		if isListed[entry.Name] {
 			return errcode.New(errcode.Config, "client %s is listed twice; give it one row with all its grants", entry.Name)
 		}
 		isListed[entry.Name] = true
+	}
+	return nil
+}
+
+func (i *Issuer) enrolClients(entries []ClientEntry, isTemporary bool) error {
+	if err := refuseRepeatedClients(entries); err != nil {
+		return err
+	}
+	for _, entry := range entries {
 		if record, err := i.FindRecord(entry.Name); err == nil && !record.IsRevoked {
 			return errcode.New(errcode.Exists, "client %s is already enrolled; use 'coset cluster renew' or 'coset cluster set-grants', or revoke it first", entry.Name)
 		}
@@ -42,6 +49,9 @@ func (i *Issuer) RevokeCertificates(names []string) error {
 	for _, name := range names {
 		record, err := i.FindRecord(name)
 		if err != nil {
+			return err
+		}
+		if err := i.checkScope(&record.Peer); err != nil {
 			return err
 		}
 		i.revokeSubject(record.Peer)
@@ -66,16 +76,6 @@ func (i *Issuer) setRevocation(subject string, highestSerial uint64) {
 	next.Revocations[subject] = highestSerial
 }
 
-// addSubjectValues keeps the list of subject sorted and without duplicates.
-func addSubjectValues(lists *map[string][]uint64, subject string, values ...uint64) {
-	if *lists == nil {
-		*lists = map[string][]uint64{}
-	}
-	merged := slices.Concat((*lists)[subject], values)
-	slices.Sort(merged)
-	(*lists)[subject] = slices.Compact(merged)
-}
-
 // BeginRotation creates a new CA, which signs from now on. The previous CA stays trusted.
 func (i *Issuer) BeginRotation() error {
 	if len(i.config.Authorities) > 1 {
@@ -94,7 +94,10 @@ func (i *Issuer) FinishRotation() error {
 		return err
 	}
 	for _, record := range records {
-		if record.GetState() == statePreviousCA {
+		if keys := i.config.ListLabKeys(record.Name); record.GetState() == statePreviousCA && record.Kind == identity.Client && len(keys) > 0 {
+			return errcode.New(errcode.Precondition, "%s still has a certificate from the previous CA; renew and publish it with the limited key %s, and run "+
+				"'coset cluster update-ca' here", record.GetSubject(), keys[0].Name)
+		} else if record.GetState() == statePreviousCA {
 			return errcode.New(errcode.Precondition, "%s has no certificate from the new CA; run 'coset cluster renew --all' and install the results, or revoke it", record.GetSubject())
 		}
 	}

@@ -37,6 +37,7 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 	if err := refuseExistingCluster(outputDirectory); err != nil {
 		return nil, err
 	}
+	options.NewPassphraseFile = options.getPassphraseFile()
 	servers, spares := splitSpares(plan.Servers)
 	groups, err := buildGroups(servers, topology.NewConfig(nil).Shape)
 	if err != nil {
@@ -48,6 +49,8 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 		config:          topology.NewConfig(groups),
 		serverSettings:  plan.ServerSettings,
 		pendingFiles:    map[string][]byte{},
+		pendingKeys:     map[string][]byte{},
+		needsPassphrase: !options.StoresPlainKey,
 		isConfigChanged: true,
 	}
 	issuer.config.ClusterID = rand.Text()

@@ -5,12 +5,36 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // SetGrants gives a lab the grants of entry. One that the lab has only until a time keeps that end.
 func (i *Issuer) SetGrants(entry ClientEntry) error {
 	_, err := i.ChangeGrants(entry, nil, time.Now())
 	return err
+}
+
+// SetAllGrants is SetGrants for each of entries that differs from its lab's present grants. It calls onChange with the claims before and after.
+func (i *Issuer) SetAllGrants(entries []ClientEntry, onChange func(previous, next *identity.Peer)) error {
+	if err := refuseRepeatedClients(entries); err != nil {
+		return err
+	}
+	now := time.Now()
+	for _, entry := range entries {
+		record, err := i.FindRecord(entry.Name)
+		if err != nil {
+			return err
+		}
+		if present := record.GetGrantsAt(now); !record.IsRevoked && present.Includes(entry.Grants) && entry.Grants.Includes(present) {
+			continue
+		}
+		next, err := i.ChangeGrants(entry, nil, now)
+		if err != nil {
+			return err
+		}
+		onChange(&record.Peer, next)
+	}
+	return nil
 }
 
 // ChangeGrants issues a certificate with the grants of entry, and with the lab's key and expiry. It returns the new claims.
@@ -47,7 +71,7 @@ func (i *Issuer) ChangeGrants(entry ClientEntry, renewed identity.Grants, now ti
 	if len(previous.SubtractGrants(&record.Peer)) > 0 && !record.IsRevoked {
 		// A serial from the clock would exceed, and so undo, a revocation that an outdated copy of the directory lacks.
 		i.setRevocation(record.GetSubject(), record.Serial)
-		addSubjectValues(&i.config.Withdrawals, record.GetSubject(), i.allocateSerial())
+		topology.AddSubjectValues(&i.config.Withdrawals, record.GetSubject(), i.allocateSerial())
 	}
 	return &record.Peer, i.reissueCertificate(record)
 }

@@ -42,6 +42,13 @@ func (i *Issuer) checkHosts(added []ServerEntry) error {
 	return nil
 }
 
+// IsLocalCluster reports whether every server of config has a loopback address.
+func IsLocalCluster(config *topology.Config) bool {
+	return !slices.ContainsFunc(config.Groups, func(group topology.Group) bool {
+		return slices.ContainsFunc(group.Addresses, func(address string) bool { return getCanonicalHost(address) != loopbackHost })
+	})
+}
+
 const loopbackHost = "localhost"
 
 // getCanonicalHost returns one spelling for the host of a valid address, and loopbackHost for every loopback address.

@@ -27,13 +27,18 @@ import (
 //
 //	cluster.signed              the newest signed configuration; names the current CA
 //	coset-ca-ID.pem             each CA's certificates
-//	coset-ca-ID-key.pem         each CA's private key
+//	coset-ca-ID-key.pem         each CA's private key, encrypted with age
 //	last-serial                 the highest certificate serial used
 //	server-settings.toml        settings copied into every new server.toml
 //	local-addresses/SERVER.toml the inventory's listen_address and metrics_address
 //	retired-keys/KEY            each public key that was revoked or replaced
 //	issued/KIND/NAME.pem        each subject's newest certificate
 //	issued/issuer.signed        a copy of cluster.signed, for copies of issued/
+//
+// The directory of a limited key has neither CAs nor servers, but:
+//
+//	coset-limited-ID-key.pem    its private key, encrypted with age
+//	issued/limited-key          its name
 const (
 	// AuthorityDirectoryName is the CA directory inside the output directory of InitCluster.
 	AuthorityDirectoryName = "ca"
@@ -57,6 +62,19 @@ type Options struct {
 	MakesPermanent bool
 	// AllowSharedHosts accepts several share indexes on one host, for test clusters.
 	AllowSharedHosts bool
+
+	// PassphraseFile holds the passphrase of the directory's key. Without it, the file at GetPassphrasePath or AskPassphrase gives that.
+	PassphraseFile string
+	// NewPassphraseFile holds the passphrase of a new directory, or the one of ChangePassphrase. Without it and AskPassphrase, one is generated.
+	NewPassphraseFile string
+	// AskPassphrase, if set, reads a passphrase from the terminal.
+	AskPassphrase func(prompt string) (string, error)
+	// StoresPlainKey makes InitCluster omit the encryption, for a local cluster whose other keys are in the same directory.
+	StoresPlainKey bool
+	// AllowsLimitedKey lets OpenIssuer open the directory of a limited key. Only the operations on labs work there.
+	AllowsLimitedKey bool
+	// IsReadOnly makes OpenIssuer read no key, so that only the records and the configuration can be used.
+	IsReadOnly bool
 }
 
 // Issuer is an open CA directory. Its operations collect changes in memory, and
@@ -66,7 +84,9 @@ type Issuer struct {
 	options   Options
 	lock      *flock.Flock
 
+	// One of authority and limited is set.
 	authority      *identity.Authority
+	limited        *limitedSigner
 	config         *topology.Config
 	signed         []byte
 	lastSerial     uint64
@@ -77,6 +97,14 @@ type Issuer struct {
 	bundles         []bundle
 	revokedSubjects []string
 	isConfigChanged bool
+	newKey          *newLimitedKey
+
+	// pendingKeys is pendingFiles for private keys in PEM, which Commit encrypts with passphrase, or with a new one if needsPassphrase is set.
+	pendingKeys map[string][]byte
+	// passphrase is "" if the directory's key is plain.
+	passphrase           string
+	needsPassphrase      bool
+	storedPassphrasePath string
 }
 
 // OpenIssuer opens and locks a CA directory.
@@ -84,7 +112,10 @@ func OpenIssuer(directory string, options Options) (*Issuer, error) {
 	if _, err := os.Stat(filepath.Join(directory, serialFileName)); err != nil {
 		return nil, errcode.New(errcode.Config, "%s is not a CA directory made by 'coset cluster init': %w", directory, err)
 	}
-	issuer := &Issuer{directory: directory, options: options, lock: flock.New(filepath.Join(directory, lockFileName)), pendingFiles: map[string][]byte{}}
+	issuer := &Issuer{
+		directory: directory, options: options, lock: flock.New(filepath.Join(directory, lockFileName)),
+		pendingFiles: map[string][]byte{}, pendingKeys: map[string][]byte{},
+	}
 	if isLocked, err := issuer.lock.TryLock(); err != nil {
 		return nil, err
 	} else if !isLocked {
@@ -101,7 +132,7 @@ func (i *Issuer) loadFiles() (err error) {
 		return err
 	}
 	serial, err := os.ReadFile(filepath.Join(i.directory, serialFileName))
-	if err := errors.Join(err, i.loadAuthority(i.config.Authorities[0])); err != nil {
+	if err := errors.Join(err, i.loadSigner()); err != nil {
 		return err
 	}
 	if i.lastSerial, err = strconv.ParseUint(strings.TrimSpace(string(serial)), 10, 64); err != nil {
@@ -113,11 +144,23 @@ func (i *Issuer) loadFiles() (err error) {
 	return err
 }
 
+func (i *Issuer) loadSigner() error {
+	switch name, err := ReadLimitedKeyName(filepath.Join(i.directory, IssuedDirectoryName)); {
+	case err != nil:
+		return err
+	case name != "":
+		return i.loadLimitedKey(name)
+	case i.options.IsReadOnly:
+		return nil
+	}
+	return i.loadAuthority(i.config.Authorities[0])
+}
+
 // loadAuthority makes the CA with the given DER certificate the signer.
 func (i *Issuer) loadAuthority(certificate []byte) (err error) {
 	certificateName, keyName := getAuthorityFileNames(certificate)
 	certificatePEM, certificateErr := textfile.Read(filepath.Join(i.directory, certificateName), textfile.MaxSize)
-	keyPEM, keyErr := textfile.Read(filepath.Join(i.directory, keyName), textfile.MaxSize)
+	keyPEM, keyErr := i.readKey(keyName)
 	if err := errors.Join(certificateErr, keyErr); err != nil {
 		return err
 	}
@@ -179,8 +222,16 @@ func (i *Issuer) Commit(outputDirectory string) (err error) {
 	if err := i.recordRevokedKeys(); err != nil {
 		return err
 	}
-	if i.isConfigChanged {
-		if i.signed, err = i.authority.SignConfig(i.config); err != nil {
+	if i.isConfigChanged && i.limited != nil {
+		i.signed, err = i.signLimitedConfig()
+	} else if i.isConfigChanged {
+		i.signed, err = i.authority.SignConfig(i.config)
+	}
+	if err != nil {
+		return err
+	}
+	for _, write := range []func() error{i.writeKeys, i.writeNewKey} {
+		if err := write(); err != nil {
 			return err
 		}
 	}
@@ -201,12 +252,12 @@ func (i *Issuer) Commit(outputDirectory string) (err error) {
 	return writeFiles(i.directory, map[string][]byte{filepath.Join(IssuedDirectoryName, issuerConfigFileName): i.signed})
 }
 
-// editConfig returns the configuration for modification, and raises its serial once.
+// editConfig returns the configuration for modification, and with the root key raises its serial once.
 func (i *Issuer) editConfig() *topology.Config {
-	if !i.isConfigChanged {
-		i.isConfigChanged = true
+	if !i.isConfigChanged && i.limited == nil {
 		i.config.Serial++
 	}
+	i.isConfigChanged = true
 	return i.config
 }
 
@@ -227,7 +278,7 @@ func (i *Issuer) createAuthority() error {
 		return err
 	}
 	certificateName, keyName := getAuthorityFileNames(i.authority.GetCertificate())
-	i.pendingFiles[certificateName], i.pendingFiles[keyName] = certificatePEM, keyPEM
+	i.pendingFiles[certificateName], i.pendingKeys[keyName] = certificatePEM, keyPEM
 	i.editConfig().Authorities = append([][]byte{i.authority.GetCertificate()}, i.config.Authorities...)
 	return nil
 }

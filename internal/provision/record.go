@@ -28,17 +28,21 @@ type Record struct {
 	IsRevoked bool
 	// IsFromCurrentCA is false for a certificate that a CA rotation has yet to renew.
 	IsFromCurrentCA bool
+	// LimitedKeyName names the certificate's issuer, if that is a limited key that has not been removed.
+	LimitedKeyName string
 
 	publicKey ed25519.PublicKey
 }
 
-// GetState returns "revoked", "expired", "previous-ca" or "valid".
+// GetState returns "revoked", "expired", "key-removed", "previous-ca" or "valid".
 func (r *Record) GetState() string {
 	switch {
 	case r.IsRevoked:
 		return "revoked"
 	case time.Now().After(r.NotAfter):
 		return stateExpired
+	case r.HasLimitedIssuer() && r.LimitedKeyName == "":
+		return "key-removed"
 	case !r.IsFromCurrentCA:
 		return statePreviousCA
 	}
@@ -71,10 +75,17 @@ func (i *Issuer) FindRecord(name string) (Record, error) {
 		return record, err
 	}
 	record, err := i.readRecord(filepath.Join(i.directory, recordName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return Record{}, errcode.New(errcode.NotFound, "this CA has issued no certificate to %s; 'coset cluster certificates' lists the names", peer.GetSubject())
+	if !errors.Is(err, fs.ErrNotExist) {
+		return record, err
 	}
-	return record, err
+	if err := i.checkScope(&peer); err != nil {
+		return Record{}, err
+	}
+	advice := "'coset cluster certificates' lists the names"
+	if len(i.config.LimitedKeys) > 0 {
+		advice += ", and 'coset cluster update-ca' adds those that other keys have published"
+	}
+	return Record{}, errcode.New(errcode.NotFound, "this CA has issued no certificate to %s; %s", peer.GetSubject(), advice)
 }
 
 // ListRecords returns the committed records of names. Without names, it returns all, servers first.
@@ -98,7 +109,7 @@ func (i *Issuer) listNames() ([]string, error) {
 	var names []string
 	for _, kind := range []identity.Kind{identity.Server, identity.Client} {
 		entries, err := os.ReadDir(filepath.Join(i.directory, IssuedDirectoryName, kind.String()))
-		if err != nil {
+		if err != nil && (i.limited == nil || !errors.Is(err, fs.ErrNotExist)) {
 			return nil, err
 		}
 		for _, entry := range entries {
@@ -130,10 +141,14 @@ func (i *Issuer) parseRecord(path string, certificatePEM []byte) (Record, *x509.
 		return Record{}, nil, errcode.New(errcode.Config, "%s: %w", path, err)
 	}
 	publicKey, _ := chain[0].PublicKey.(ed25519.PublicKey)
-	return Record{
+	record := Record{
 		Peer:            *peer,
 		IsRevoked:       peer.IsRevoked(i.config),
-		IsFromCurrentCA: peer.Issuer == identity.GetAuthorityName(i.config.Authorities[0]),
+		IsFromCurrentCA: peer.HasLimitedIssuer() || peer.Issuer == identity.GetAuthorityName(i.config.Authorities[0]),
 		publicKey:       publicKey,
-	}, chain[0], nil
+	}
+	if key := peer.FindLimitedIssuer(i.config); key != nil {
+		record.LimitedKeyName = key.Name
+	}
+	return record, chain[0], nil
 }

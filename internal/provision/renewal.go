@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // RenewCertificate issues a new certificate with the same claims. The previous one stays valid until it expires.
@@ -42,6 +43,7 @@ func (i *Issuer) keepsExpiry(record Record) bool {
 
 // RenewAll renews every certificate that is not revoked, but extends the access of no lab that is temporary or has expired. It
 // returns those labs. A temporary one gets a certificate with the same expiry, so that it can follow a rotation of the CA.
+// It omits the labs that belong to another key.
 func (i *Issuer) RenewAll() (unextended []Record, err error) {
 	records, err := i.ListRecords(nil)
 	if err != nil {
@@ -49,7 +51,7 @@ func (i *Issuer) RenewAll() (unextended []Record, err error) {
 	}
 	for _, record := range records {
 		switch {
-		case record.IsRevoked:
+		case record.IsRevoked, i.belongsToOtherKey(record):
 		case record.Kind == identity.Client && record.GetState() == stateExpired:
 			unextended = append(unextended, record)
 		case record.IsTemporary:
@@ -64,6 +66,14 @@ func (i *Issuer) RenewAll() (unextended []Record, err error) {
 	return unextended, nil
 }
 
+// belongsToOtherKey keeps the root key from certifying unseen what a limited key has issued, which would outlast that key's removal.
+func (i *Issuer) belongsToOtherKey(record Record) bool {
+	if i.limited != nil {
+		return i.checkScope(&record.Peer) != nil
+	}
+	return record.HasLimitedIssuer() || record.Kind == identity.Client && len(i.config.ListLabKeys(record.Name)) > 0
+}
+
 // reissueCertificate certifies the claims of record, with its NotAfter unless that is zero.
 func (i *Issuer) reissueCertificate(record Record) error {
 	if record.IsRevoked {
@@ -73,7 +83,7 @@ func (i *Issuer) reissueCertificate(record Record) error {
 	if record.MinValidSerial > i.config.Revocations[record.GetSubject()]+1 {
 		i.setRevocation(record.GetSubject(), record.MinValidSerial-1)
 		if len(record.Withdrawals) > 0 {
-			addSubjectValues(&i.config.Withdrawals, record.GetSubject(), record.Withdrawals...)
+			topology.AddSubjectValues(&i.config.Withdrawals, record.GetSubject(), record.Withdrawals...)
 		}
 	}
 	_, err := i.issueBundle(record.Peer, record.publicKey)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 const retiredKeysDirectoryName = "retired-keys"
@@ -58,13 +59,13 @@ func (i *Issuer) recordRevokedKeys() error {
 			return err
 		}
 		if subject := strings.TrimSpace(string(contents)); slices.Contains(i.revokedSubjects, subject) {
-			addSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(publicKey))
+			topology.AddSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(publicKey))
 		}
 	}
 	for _, subject := range i.revokedSubjects {
 		record, err := i.readRecord(filepath.Join(i.directory, getRecordName(subject)))
 		if err == nil {
-			addSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(record.publicKey))
+			topology.AddSubjectValues(&i.editConfig().RevokedKeys, subject, identity.GetKeyFingerprint(record.publicKey))
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}

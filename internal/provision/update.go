@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"slices"
 	"strings"
@@ -19,6 +18,7 @@ import (
 
 // AdoptConfig brings a CA directory that was restored from a copy up to date with current, the configuration that
 // the cluster uses. The result is current with the revocations of both, and a serial above both.
+// The revocations of limited keys become the root key's own.
 func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	if current.ClusterID != i.config.ClusterID {
 		return errcode.New(errcode.Config, "the file is from cluster %s, and this CA is that of cluster %s", current.ClusterID, i.config.ClusterID)
@@ -27,24 +27,28 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	if err := i.loadAuthority(current.Authorities[0]); err != nil {
 		return errcode.New(errcode.Config, "the cluster's current CA was made after this copy of ca/, or is not its CA; restore a later copy: %w", err)
 	}
-	previous := i.config
-	adopted := *current
-	adopted.Revocations, adopted.RevokedKeys = maps.Clone(current.Revocations), maps.Clone(current.RevokedKeys)
-	adopted.Withdrawals = maps.Clone(current.Withdrawals)
+	for _, revocation := range current.ListAddedRevocations(current.GetRootConfig()) {
+		if identity.IsFutureSerial(revocation.Serial) {
+			return errcode.New(errcode.Precondition, "a limited key has revoked %s with a date in the future; check this machine's clock, or remove that key "+
+				"and apply the result with --force", revocation.Subject)
+		}
+	}
+	previous, adopted := i.config, *current.CloneRevocations()
+	adopted.Limited = topology.LimitedRevocations{}
 	i.config = &adopted
 	i.editConfig().Serial = max(previous.Serial, current.Serial) + 1
 	for subject, serial := range previous.Revocations {
 		i.setRevocation(subject, max(serial, current.Revocations[subject]))
 	}
 	for subject, fingerprints := range previous.RevokedKeys {
-		addSubjectValues(&adopted.RevokedKeys, subject, fingerprints...)
+		topology.AddSubjectValues(&adopted.RevokedKeys, subject, fingerprints...)
 	}
 	for subject, withdrawals := range previous.Withdrawals {
-		addSubjectValues(&adopted.Withdrawals, subject, withdrawals...)
+		topology.AddSubjectValues(&adopted.Withdrawals, subject, withdrawals...)
 	}
 	for subject, serial := range previous.Revocations {
-		if strings.HasPrefix(subject, identity.Server.String()+"/") {
-			continue // A server has no grants.
+		if !strings.HasPrefix(subject, identity.Client.String()+"/") {
+			continue // Only a lab has grants.
 		}
 		// Earlier releases record a withdrawal only as a revocation, so previous cannot show that it knew it.
 		hasUnlistedRevocation := current.Revocations[subject] != 0 && len(current.Withdrawals[subject]) == 0
@@ -57,7 +61,8 @@ func (i *Issuer) AdoptConfig(current *topology.Config) error {
 	for _, serial := range current.Revocations {
 		i.lastSerial = max(i.lastSerial, serial)
 	}
-	return nil
+	i.dropRemovedKeys()
+	return i.updateAllExclusions()
 }
 
 // AdoptCertificate records the certificate at path, if a trusted CA issued it and it is its subject's newest.
@@ -92,16 +97,27 @@ func (i *Issuer) AdoptPublished(path string) error {
 	return nil
 }
 
+// isTrusted reports whether a CA or a limited key of the configuration has issued certificate, whose claims are peer.
+func (i *Issuer) isTrusted(certificate *x509.Certificate, peer *identity.Peer) bool {
+	if peer.HasLimitedIssuer() {
+		return identity.VerifyLimitedCertificate(peer.FindLimitedIssuer(i.config), certificate, peer) == nil
+	}
+	return slices.ContainsFunc(i.config.Authorities, func(encoded []byte) bool {
+		authority, err := x509.ParseCertificate(encoded)
+		return err == nil && certificate.CheckSignatureFrom(authority) == nil
+	})
+}
+
 func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	record, certificate, err := i.parseRecord(path, certificatePEM)
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(i.config.Authorities, func(encoded []byte) bool {
-		authority, err := x509.ParseCertificate(encoded)
-		return err == nil && certificate.CheckSignatureFrom(authority) == nil
-	}) {
+	if !i.isTrusted(certificate, &record.Peer) {
 		return errcode.New(errcode.Config, "%s %w", path, errUntrustedIssuer)
+	}
+	if i.checkScope(&record.Peer) != nil {
+		return nil
 	}
 	existing, err := i.FindRecord(record.Name)
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) {
@@ -119,6 +135,9 @@ func (i *Issuer) adoptRecord(path string, certificatePEM []byte) error {
 	}
 	i.retireRecordKey(existing, record.publicKey)
 	i.pendingFiles[getRecordName(record.GetSubject())], i.lastSerial = certificatePEM, max(i.lastSerial, record.Serial)
+	if i.limited == nil && !record.HasLimitedIssuer() {
+		i.updateExclusions(&record.Peer)
+	}
 	return nil
 }
 
@@ -129,7 +148,11 @@ func (i *Issuer) RevokeUnrecorded(names []string) error {
 		if err != nil {
 			return err
 		}
-		i.revokeSubject(identity.Peer{Kind: kind, Name: name})
+		peer := identity.Peer{Kind: kind, Name: name}
+		if err := i.checkScope(&peer); err != nil {
+			return err
+		}
+		i.revokeSubject(peer)
 	}
 	return nil
 }

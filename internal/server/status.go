@@ -44,7 +44,6 @@ func (s *Server) getStatus() *membership.Status {
 		ReservedBytes:         space.ReservedBytes,
 		Version:               buildinfo.GetVersion(),
 		MaxCatalogFormat:      topology.LatestCatalogFormat,
-		ConfigSerial:          s.Credentials.GetConfig().Serial,
 		IsEncrypted:           s.isEncrypted,
 		ScrubbedAt:            s.scrubber.GetScrubTime(),
 		RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
@@ -57,6 +56,8 @@ func (s *Server) getStatus() *membership.Status {
 		Certificate:           *s.Credentials.GetSelf(),
 		ReadLatency:           s.shares.Reads.Latency.GetCounts(),
 	}
+	current := s.Credentials.GetConfig()
+	status.ConfigSerial, status.LimitedRevocationCount = current.Serial, current.Limited.Count
 	status.SlowVoters, status.UnresponsiveVoters = s.CatalogService.ListImpairedVoters()
 	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
 		status.MapVersion, status.Voters = clusterMap.Version, clusterMap.Voters

@@ -56,6 +56,9 @@ type Config struct {
 	RevokedKeys map[string][]uint64 `cbor:",omitempty"`
 	// Withdrawals maps a subject to a unique number for each withdrawal of a grant. A later revocation hides the serial of an earlier one.
 	Withdrawals map[string][]uint64 `cbor:",omitempty"`
+	// LimitedKeys certify and revoke labs in place of the root key. The three maps above include their revocations.
+	LimitedKeys []LimitedKey       `cbor:",omitempty"`
+	Limited     LimitedRevocations `cbor:"-" json:"-"`
 
 	Timing Timing
 }
@@ -169,7 +172,7 @@ func (c *Config) Validate() error {
 	if c.RandomCount > c.Shape.GroupSize-2 {
 		return errcode.New(errcode.Config, "groups of %d are too small for %d random symbols", c.Shape.GroupSize, c.RandomCount)
 	}
-	return nil
+	return c.validateLimitedKeys()
 }
 
 // FindGroup returns the group with the given ID, or nil.

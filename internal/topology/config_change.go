@@ -11,8 +11,9 @@ import (
 const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'coset admin fetch-config FILE' and 'coset cluster update-ca FILE'"
 
 // CheckSuccessor returns an error if next would restore a trust that c has withdrawn: a revoked certificate, a retired CA
-// or the voters of an earlier lineage.
+// or the voters of an earlier lineage. It ignores the revocations of limited keys, which every process merges.
 func (c *Config) CheckSuccessor(next *Config) error {
+	c, next = c.GetRootConfig(), next.GetRootConfig()
 	// A backup or a client may still have a configuration from before format 4, whose successors could drop these lists.
 	requiresLists := c.CatalogFormat >= PreviousCatalogFormat
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {

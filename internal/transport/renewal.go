@@ -25,7 +25,7 @@ const (
 	// renewalAnswered is the status byte. Without it, the server could not ask the catalog.
 	renewalAnswered = 1
 
-	maxRenewalSize = 64 << 10
+	maxRenewalSize = 2 * identity.MaxSignedConfigSize
 	renewalTimeout = 5 * time.Second
 	// minRenewalInterval is how long a client believes that it has no renewal.
 	minRenewalInterval = time.Second
@@ -68,7 +68,7 @@ func (s *Server) serveRenewal(ctx context.Context, conn *tls.Conn) {
 		published = nil
 	}
 	_ = conn.SetWriteDeadline(time.Now().Add(renewalTimeout))
-	_, _ = conn.Write(append([]byte{renewalAnswered}, published...))
+	_, _ = conn.Write(append([]byte{renewalAnswered}, s.options.Credentials.AppendRenewalConfig(published)...))
 }
 
 // renewalState lets the connections of a client share one request.

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/internal/textfile"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // ListCertificates returns the published certificates, without their PEM.
@@ -73,6 +74,10 @@ func (o *Operator) checkGrantChanges(ctx context.Context, certificates []catalog
 
 // checkAuthorityDirectory refuses the issued/ of a CA directory that lacks one of the cluster's revocations. Its certificates may undo that.
 func (o *Operator) checkAuthorityDirectory(ctx context.Context, directory string, newCertificateCount int) error {
+	// A limited key does not follow the root key's changes. Its certificates that miss a revocation count as revoked.
+	if name, err := provision.ReadLimitedKeyName(directory); err != nil || name != "" {
+		return err
+	}
 	next, err := provision.ReadIssuerConfig(directory)
 	if err != nil {
 		return err
@@ -143,10 +148,14 @@ func (o *Operator) PublishCertificates(ctx context.Context, directory string) er
 	return nil
 }
 
+func isAuthorityFile(name string) bool {
+	return name == config.KeyFileName || strings.HasPrefix(name, "coset-ca-") || strings.HasPrefix(name, topology.LimitedIssuerPrefix)
+}
+
 // readCertificates reads the *.pem files below directory. It opens no file that is named like a key or a CA.
 func (o *Operator) readCertificates(directory string) (certificates []catalog.PublishedCertificate, invalidCount int, err error) {
 	err = filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() || filepath.Ext(path) != ".pem" || entry.Name() == config.KeyFileName || strings.HasPrefix(entry.Name(), "coset-ca-") {
+		if err != nil || entry.IsDir() || filepath.Ext(path) != ".pem" || isAuthorityFile(entry.Name()) {
 			return err
 		}
 		text, err := textfile.Read(path, textfile.MaxSize)
@@ -167,7 +176,7 @@ func (o *Operator) readCertificates(directory string) (certificates []catalog.Pu
 		}
 		return nil
 	})
-	if err == nil && len(certificates)+invalidCount == 0 {
+	if keyName, _ := provision.ReadLimitedKeyName(directory); err == nil && keyName == "" && len(certificates)+invalidCount == 0 {
 		err = errcode.New(errcode.NotFound, "%s holds no certificate; name the CA's issued/ directory", directory)
 	}
 	return certificates, invalidCount, err

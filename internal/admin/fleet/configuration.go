@@ -29,6 +29,9 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 	if err != nil {
 		return err
 	}
+	if file, err := identity.ParseSignedConfig(signed); err == nil && file.Limited.Count > 0 && file.Serial <= state.Map.ConfigSerial {
+		return o.applyLimitedRevocations(ctx, state, signed, file)
+	}
 	next, err := o.Session.Credentials.VerifySignedConfig(signed)
 	if err != nil {
 		return err
@@ -36,6 +39,15 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 	if next.Serial < state.Map.ConfigSerial {
 		return errcode.New(errcode.Precondition, "the file has configuration %d, and the cluster already has %d; apply the CA's newest cluster.signed, "+
 			"or bring a restored ca/ up to date with 'coset cluster update-ca'", next.Serial, state.Map.ConfigSerial)
+	}
+	if len(state.config.LimitedKeys) > 0 || state.config.Serial > state.Map.ConfigSerial {
+		applied, err := o.fetchAppliedConfig(ctx, state)
+		if err != nil {
+			return err
+		}
+		if signed, next, err = identity.MergeSignedConfigs(applied, signed); err != nil {
+			return err
+		}
 	}
 	if next.Serial > state.Map.ConfigSerial {
 		if !isForced && !o.IsDryRun {
@@ -62,11 +74,7 @@ func (o *Operator) ApplyConfig(ctx context.Context, signed []byte, isForced bool
 }
 
 func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *topology.Config, isForced bool) error {
-	signed, err := o.fetchAppliedConfig(ctx, state)
-	if err != nil {
-		return err
-	}
-	current, err := identity.ParseSignedConfig(signed)
+	_, current, err := o.fetchParsedConfig(ctx, state)
 	if err != nil {
 		return err
 	}
@@ -92,6 +100,9 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	}
 	if isForced {
 		return nil
+	}
+	if err := checkLimitedRevocations(current, next); err != nil {
+		return err
 	}
 	if self := o.Session.Credentials.GetSelf(); self.IsRevoked(next) || !isIssuerTrusted(self, next) {
 		return errcode.New(errcode.Precondition, "configuration %d invalidates the certificate of %s, which runs this command; use a renewed or another administrator's certificate", next.Serial, self.GetSubject())
@@ -132,6 +143,13 @@ func (o *Operator) FetchSignedConfig(ctx context.Context) ([]byte, error) {
 		return nil, err
 	}
 	return o.fetchAppliedConfig(ctx, state)
+}
+
+func (o *Operator) fetchParsedConfig(ctx context.Context, state *clusterState) (signed []byte, parsed *topology.Config, err error) {
+	if signed, err = o.fetchAppliedConfig(ctx, state); err == nil {
+		parsed, err = identity.ParseSignedConfig(signed)
+	}
+	return signed, parsed, err
 }
 
 // fetchAppliedConfig returns the leader's signed configuration. This client's own may be newer, after a renewal.
@@ -183,8 +201,8 @@ func (o *Operator) waitForConfig(ctx context.Context, before *clusterState, next
 	err := o.waitUntilDone(ctx, o.Timeout, func() (string, error) {
 		answers := o.inspectServers(ctx, pending)
 		pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool {
-			if answers[server] != nil {
-				return answers[server].ConfigSerial >= next.Serial
+			if answer := answers[server]; answer != nil {
+				return answer.ConfigSerial > next.Serial || answer.ConfigSerial == next.Serial && answer.LimitedRevocationCount >= next.Limited.Count
 			}
 			if previous := before.servers[server]; previous != nil && !previous.Certificate.IsRevoked(next) && time.Now().Before(reconnectDeadline) {
 				return false
@@ -234,10 +252,11 @@ func listConfigChanges(current, next *topology.Config) []string {
 		}
 	}
 	for _, subject := range slices.Sorted(maps.Keys(next.Revocations)) {
-		if next.Revocations[subject] != current.Revocations[subject] {
+		if next.Revocations[subject] > current.Revocations[subject] {
 			add("revoke %s", subject)
 		}
 	}
+	changes = append(changes, listLimitedKeyChanges(current, next)...)
 	if names := listAuthorityNames(next); !slices.Equal(names, listAuthorityNames(current)) {
 		add("trust the CAs %v", names)
 	}

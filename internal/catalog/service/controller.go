@@ -51,13 +51,13 @@ type controller struct {
 	// expectedChanges is replaced, never modified.
 	expectedChanges []*commands.PlacementChange
 
-	lastTickAt          time.Duration
-	hasBacklog          bool
-	offeredConfigSerial uint64
-	formatVersion       int
-	health              *moveplan.Tracker
-	storedTimers        map[topology.GroupID]schema.GroupTimers
-	voters              voterChanger
+	lastTickAt                                   time.Duration
+	hasBacklog                                   bool
+	offeredConfigSerial, offeredRevocationDigest uint64
+	formatVersion                                int
+	health                                       *moveplan.Tracker
+	storedTimers                                 map[topology.GroupID]schema.GroupTimers
+	voters                                       voterChanger
 }
 
 func newController(service *Service, status consensus.Status) *controller {
@@ -206,10 +206,12 @@ func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensu
 func (c *controller) planConfigUpdate(summary *state.Summary) *commands.Command {
 	credentials := c.service.options.Credentials
 	applied, signed := credentials.GetAppliedConfig()
-	if applied.Serial <= max(summary.Config.Serial, c.offeredConfigSerial) {
+	digest := applied.Limited.Digest
+	hasOtherRevocations := applied.Limited.Count > 0 && digest != summary.Config.Limited.Digest && digest != c.offeredRevocationDigest
+	if applied.Serial <= max(summary.Config.Serial, c.offeredConfigSerial) && !hasOtherRevocations {
 		return nil
 	}
-	c.offeredConfigSerial = applied.Serial
+	c.offeredConfigSerial, c.offeredRevocationDigest = applied.Serial, digest
 	mutation := catalog.Mutation{RequestID: catalog.NewRequestID(summary.Map),
 		ApplyConfig: &catalog.ApplyConfigRequest{Signed: signed}}
 	return &commands.Command{Request: &commands.Request{Mutation: mutation, Caller: credentials.GetSelf().GetSubject(), IsLeaderConfig: true}}

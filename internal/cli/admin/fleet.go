@@ -63,7 +63,7 @@ func newApplyConfigCommand(flags *base.Flags) *cobra.Command {
 			}
 			return operator.ApplyConfig(ctx, signed, isForced)
 		})
-	command.Flags().BoolVar(&isForced, "force", false, "apply it even if it locks out running servers or this administrator, or ends an upgrade while servers are down")
+	command.Flags().BoolVar(&isForced, "force", false, "apply it even if it locks out running servers or this administrator, undoes a limited key's revocations, or ends an upgrade while servers are down")
 	return command
 }
 

@@ -1,6 +1,7 @@
 package ca
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -58,11 +59,16 @@ func newEnrolCommand(flags *issuerFlags) *cobra.Command {
 }
 
 func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
-	var grants, added, removed string
+	var grants, added, removed, inventoryPath string
 	var command *cobra.Command
-	command = flags.newChangeCommand("set-grants NAME {--grants LIST | --add LIST | --remove LIST}",
-		"Replace, add or remove a lab's grants; withdrawing one revokes its earlier certificates", cobra.ExactArgs(1),
+	command = flags.newChangeCommand("set-grants {NAME {--grants LIST | --add LIST | --remove LIST} | --inventory FILE}",
+		"Replace, add or remove a lab's grants; withdrawing one revokes its earlier certificates", cobra.MaximumNArgs(1),
 		func(issuer *provision.Issuer, arguments []string) error {
+			if (inventoryPath == "") == (len(arguments) == 0) {
+				return errcode.New(errcode.Invalid, "give either NAME with --grants, --add or --remove, or --inventory")
+			} else if inventoryPath != "" {
+				return setInventoryGrants(command.OutOrStdout(), issuer, inventoryPath)
+			}
 			record, err := issuer.FindRecord(arguments[0])
 			if err != nil {
 				return err
@@ -83,19 +89,37 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(command.OutOrStdout(), "Grants of %s: %s\n  gains: %s\n  loses: %s\n  certificate expiry, unchanged: %s\n", entry.Name, next.FormatGrants(),
-				cmp.Or(next.SubtractGrants(&record.Peer).String(), "nothing"), cmp.Or(record.SubtractGrants(next).String(), "nothing"),
-				next.NotAfter.UTC().Format(time.RFC3339))
+			printGrantChange(command.OutOrStdout(), &record.Peer, next)
 			return nil
 		})
 	command.Flags().StringVar(&grants, "grants", "", grantsUsage)
 	command.Flags().StringVar(&added, "add", "", "`LIST` of grants to add")
 	command.Flags().StringVar(&removed, "remove", "", "`LIST` of grants to remove")
-	command.MarkFlagsOneRequired("grants", "add", "remove")
-	command.MarkFlagsMutuallyExclusive("grants", "add")
-	command.MarkFlagsMutuallyExclusive("grants", "remove")
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "CSV `FILE` with the columns name and grants; labs that it omits or leaves unchanged get no certificate")
+	command.MarkFlagsOneRequired("grants", "add", "remove", "inventory")
+	command.MarkFlagsMutuallyExclusive("grants", "add", "inventory")
+	command.MarkFlagsMutuallyExclusive("grants", "remove", "inventory")
 	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage = "end the added grants after this long; the lab keeps its others"
 	return command
+}
+
+func setInventoryGrants(output io.Writer, issuer *provision.Issuer, path string) error {
+	entries, err := provision.ReadClientInventory(path)
+	if err != nil {
+		return err
+	}
+	var changes bytes.Buffer
+	if err := issuer.SetAllGrants(entries, func(previous, next *identity.Peer) { printGrantChange(&changes, previous, next) }); err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "%sOf %d labs, %d already have their grants.\n", &changes, len(entries), len(entries)-issuer.CountCertificates())
+	return nil
+}
+
+func printGrantChange(output io.Writer, previous, next *identity.Peer) {
+	fmt.Fprintf(output, "Grants of %s: %s\n  gains: %s\n  loses: %s\n  certificate expiry, unchanged: %s\n", next.Name, next.FormatGrants(),
+		cmp.Or(next.SubtractGrants(previous).String(), "nothing"), cmp.Or(previous.SubtractGrants(next).String(), "nothing"),
+		next.NotAfter.UTC().Format(time.RFC3339))
 }
 
 func changeGrants(current identity.Grants, added identity.Grants, removedText string) (string, error) {
@@ -117,7 +141,9 @@ func newRenewCommand(flags *issuerFlags) *cobra.Command {
 			case isAll == (len(names) > 0):
 				err = errcode.New(errcode.Invalid, "give either names of servers and labs, or --all")
 			case isAll:
-				unextended, err = issuer.RenewAll()
+				if unextended, err = issuer.RenewAll(); issuer.GetLimitedKey() == nil && len(issuer.GetConfig().LimitedKeys) > 0 {
+					fmt.Fprintln(command.OutOrStdout(), "The labs of limited keys are left out; renew them with those keys.")
+				}
 			default:
 				unextended, err = issuer.RenewNamed(names)
 			}
@@ -175,7 +201,8 @@ func newCertificatesCommand(flags *issuerFlags) *cobra.Command {
 		Use:   "certificates [NAME...]",
 		Short: "List the newest certificate of each server and lab",
 		RunE: func(command *cobra.Command, names []string) error {
-			issuer, err := provision.OpenIssuer(flags.getAuthorityDirectory(), flags.options)
+			flags.options.IsReadOnly = true
+			issuer, err := provision.OpenIssuer(flags.getAuthorityDirectory(), flags.getOptions(command))
 			if err != nil {
 				return err
 			}
@@ -190,6 +217,9 @@ func newCertificatesCommand(flags *issuerFlags) *cobra.Command {
 				claims := record.FormatGrants()
 				if record.IsTemporary {
 					claims += " (temporary)"
+				}
+				if record.LimitedKeyName != "" {
+					claims += " (by " + record.LimitedKeyName + ")"
 				}
 				if record.Kind == identity.Server {
 					claims = fmt.Sprintf("zone %d", record.Zone)

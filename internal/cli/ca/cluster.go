@@ -27,12 +27,15 @@ func NewCommand() *cobra.Command {
 		Short: "Issue certificates and sign the cluster configuration, offline",
 		Long: `Issue certificates and sign the cluster configuration. These commands use no network.
 
-DIRECTORY/ca holds the CA and its private key: keep it off every server.
+DIRECTORY/ca holds the root key or a limited key, encrypted with a passphrase: keep it off every server.
+The passphrase comes from --passphrase-file, ` + provision.PassphraseFileVariable + `, DIRECTORY/ca.passphrase or the terminal.
+Without any of them, a new key gets a random passphrase in ca.passphrase.
 New files for servers and labs go to DIRECTORY/servers/NAME and DIRECTORY/clients/NAME.
 A changed configuration takes effect with 'coset admin apply-config'.`,
 	}
 	flags := new(issuerFlags)
 	cluster.PersistentFlags().StringVar(&flags.directory, "dir", ".", "`DIRECTORY` that holds ca/")
+	cluster.PersistentFlags().StringVar(&flags.options.PassphraseFile, "passphrase-file", "", "`FILE` whose first line is the passphrase of the key in ca/")
 	cluster.AddCommand(
 		newClusterInitCommand(flags),
 		newAddGroupsCommand(flags),
@@ -46,15 +49,33 @@ A changed configuration takes effect with 'coset admin apply-config'.`,
 		newShowClusterCommand(flags),
 		newHostsCommand(flags),
 		newRequestCommand(flags),
-		newEnrolCommand(flags),
-		newSetGrantsCommand(flags),
-		newRenewCommand(flags),
-		newRevokeCommand(flags),
+		allowLimitedKey(newEnrolCommand(flags)),
+		allowLimitedKey(newSetGrantsCommand(flags)),
+		allowLimitedKey(newRenewCommand(flags)),
+		allowLimitedKey(newRevokeCommand(flags)),
 		newRotateAuthorityCommand(flags),
-		newCertificatesCommand(flags),
-		newUpdateAuthorityCommand(flags),
+		newLimitedKeyCommand(flags),
+		newSetPassphraseCommand(flags),
+		allowLimitedKey(newCertificatesCommand(flags)),
+		allowLimitedKey(newUpdateAuthorityCommand(flags)),
 	)
 	return cluster
+}
+
+// limitedKeyAnnotation marks the commands that also work in the directory of a limited key.
+const limitedKeyAnnotation = "allows-limited-key"
+
+func allowLimitedKey(command *cobra.Command) *cobra.Command {
+	command.Annotations = map[string]string{limitedKeyAnnotation: ""}
+	return command
+}
+
+// getOptions returns the options with which command opens or creates the CA directory.
+func (f *issuerFlags) getOptions(command *cobra.Command) provision.Options {
+	options := f.options
+	_, options.AllowsLimitedKey = command.Annotations[limitedKeyAnnotation]
+	options.AskPassphrase = newPassphrasePrompt(command)
+	return options
 }
 
 func (f *issuerFlags) getAuthorityDirectory() string {
@@ -84,7 +105,7 @@ func (f *issuerFlags) registerServerFlags(command *cobra.Command) *cobra.Command
 // newChangeCommand returns a command that opens the CA, calls change and commits the result.
 func (f *issuerFlags) newChangeCommand(use, short string, arguments cobra.PositionalArgs, change func(*provision.Issuer, []string) error) *cobra.Command {
 	command := &cobra.Command{Use: use, Short: short, Args: arguments, RunE: func(command *cobra.Command, arguments []string) error {
-		issuer, err := provision.OpenIssuer(f.getAuthorityDirectory(), f.options)
+		issuer, err := provision.OpenIssuer(f.getAuthorityDirectory(), f.getOptions(command))
 		if err != nil {
 			return err
 		}
@@ -94,6 +115,9 @@ func (f *issuerFlags) newChangeCommand(use, short string, arguments cobra.Positi
 		}
 		if err := f.commitChanges(command, issuer); err != nil {
 			return err
+		}
+		if issuer.HasPlainKey() && !provision.IsLocalCluster(issuer.GetConfig()) {
+			fmt.Fprintln(command.ErrOrStderr(), "Warning: the root key is not encrypted; run 'coset cluster set-passphrase'.")
 		}
 		if issuer.IsConfigChanged() && !f.isDryRun {
 			fmt.Fprintf(command.OutOrStdout(), "Next: coset admin apply-config %s\n", f.getSignedConfigPath())
@@ -118,7 +142,12 @@ func (f *issuerFlags) commitChanges(command *cobra.Command, issuer *provision.Is
 	if count := issuer.CountCertificates(); count > 0 {
 		fmt.Fprintf(command.OutOrStdout(), "%s %d certificate(s) into %s\n", issueVerb, count, outputDirectory)
 	}
-	if next := issuer.GetConfig(); issuer.IsConfigChanged() {
+	if path := issuer.GetStoredPassphrasePath(); path != "" {
+		fmt.Fprintf(command.OutOrStdout(), "The key's passphrase is in %s. Store that file apart from ca/ and its copies; without it the key is lost.\n", path)
+	}
+	if key := issuer.GetLimitedKey(); key != nil && issuer.IsConfigChanged() {
+		fmt.Fprintf(command.OutOrStdout(), "%s the revocations of the limited key %s\n", signVerb, key.Name)
+	} else if next := issuer.GetConfig(); issuer.IsConfigChanged() {
 		fmt.Fprintf(command.OutOrStdout(), "%s configuration %d: %d groups, %d servers, %d revocation(s)\n",
 			signVerb, next.Serial, len(next.Groups), next.CountServers(), len(next.Revocations))
 	}

@@ -34,7 +34,7 @@ func newClusterInitCommand(flags *issuerFlags) *cobra.Command {
 					return err
 				}
 			}
-			issuer, err := provision.InitCluster(flags.directory, plan, flags.options)
+			issuer, err := provision.InitCluster(flags.directory, plan, flags.getOptions(command))
 			if err != nil {
 				return err
 			}
@@ -180,6 +180,9 @@ func newShowClusterCommand(flags *issuerFlags) *cobra.Command {
 			fmt.Fprintf(output, "timing: %+v\n", signed.Timing)
 			for _, authority := range signed.Authorities {
 				fmt.Fprintln(output, "CA", identity.GetAuthorityName(authority))
+			}
+			for _, key := range signed.LimitedKeys {
+				fmt.Fprintln(output, identity.DescribeLimitedKey(&key))
 			}
 			for _, subject := range slices.Sorted(maps.Keys(signed.Revocations)) {
 				fmt.Fprintf(output, "revoked %s up to serial %d\n", subject, signed.Revocations[subject])

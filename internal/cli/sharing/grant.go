@@ -24,6 +24,7 @@ func NewGrantCommand(flags *base.Flags) *cobra.Command {
 
 func newCreateCommand(flags *base.Flags) *cobra.Command {
 	var recipient, actionsText string
+	var trustsLimitedKeys bool
 	var lifetime base.PositiveDuration
 	command := &cobra.Command{
 		Use:   "create BUCKET/PREFIX --to LAB --actions read[,list,write] --expires DURATION",
@@ -43,7 +44,7 @@ func newCreateCommand(flags *base.Flags) *cobra.Command {
 			}
 			given := coset.Grant{
 				Bucket: path.Bucket, Prefix: path.Key, Recipient: strings.ToLower(recipient), Actions: actions,
-				ExpiresAt: time.Now().Add(time.Duration(lifetime)),
+				ExpiresAt: time.Now().Add(time.Duration(lifetime)), TrustsLimitedKeys: trustsLimitedKeys,
 			}
 			id, err := client.CreateGrant(command.Context(), given)
 			if err != nil {
@@ -57,6 +58,7 @@ func newCreateCommand(flags *base.Flags) *cobra.Command {
 	command.Flags().StringVar(&recipient, "to", "", "name of the `LAB`, exactly as in its certificate")
 	command.Flags().StringVar(&actionsText, "actions", "", "`LIST` of read, list and write, separated by commas")
 	command.Flags().Var(&lifetime, "expires", "`DURATION` of the grant, such as 30d; at most 10 years")
+	command.Flags().BoolVar(&trustsLimitedKeys, "trust-limited-keys", false, "accept that whoever enrols LAB with a limited key for other buckets can use the grant")
 	base.RequireFlags(command, "to", "actions", "expires")
 	return command
 }
@@ -96,7 +98,8 @@ func newListCommand(flags *base.Flags) *cobra.Command {
 		Use:   "list [--json] [--all] BUCKET",
 		Short: "List a bucket's grants, or as a recipient your own",
 		Long: "Print one line per grant: the ID, the state, the lab, the actions, the expiry and the prefix.\n" +
-			"A grant is void while its creator is no administrator of the bucket, and after the lab's key was revoked.",
+			"A grant is void while its creator is no administrator of the bucket, after the lab's key was revoked,\n" +
+			"and if the lab has come under a limited key that the grant does not trust.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			bucket, err := parseBucket(arguments[0])

@@ -19,8 +19,17 @@ func (t *Rules) ApplyConfig(signed []byte) error {
 		return nil
 	}
 	config, err := identity.ParseSignedConfig(signed)
-	if err != nil {
+	hasLimitedKeys := len(t.Config.LimitedKeys) > 0
+	if err == nil && hasLimitedKeys {
+		signed, config, err = identity.MergeSignedConfigs(t.SignedConfig, signed)
+	}
+	if err != nil || slices.Equal(signed, t.SignedConfig) {
 		return err
+	}
+	if hasLimitedKeys && config.Serial == t.Config.Serial && config.Limited.Root != nil {
+		t.auditRevocations(config) // The merge has kept the payload, and added revocations of limited keys.
+		t.StoreConfig(config, signed)
+		return nil
 	}
 	// The history that a restore has lost may have drained and removed groups.
 	isFromLostHistory := t.Request.IsLeaderConfig && len(t.Cluster.ProtectedEpochs) > 0
