@@ -19,6 +19,15 @@ func (p *Peer) RequireOperator() error {
 	return errcode.New(errcode.Permission, "%s lacks the grant %s; use an operator's or an administrator's configuration", p.GetSubject(), operateGrant)
 }
 
+// RequireAuditor returns errcode.ErrPermission unless the peer may see the cluster's state, as an operator also may.
+func (p *Peer) RequireAuditor() error {
+	if p.CanAudit() {
+		return nil
+	}
+	return errcode.New(errcode.Permission, "%s lacks the grant %s or %s; use an operator's, an auditor's or an administrator's configuration",
+		p.GetSubject(), operateGrant, auditGrant)
+}
+
 // RequireAdministrator returns errcode.ErrPermission unless the peer may administer the cluster. It guards, in place of
 // RequireOperator, every cluster-wide action that can read a file, delete one or replace the catalog.
 func (p *Peer) RequireAdministrator() error {

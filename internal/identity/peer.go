@@ -100,7 +100,7 @@ func (p *Peer) CanRead(bucket string) bool { return p.hasPermission(bucket, Read
 // CanList reports whether the peer may see the bucket's keys, sizes and times.
 func (p *Peer) CanList(bucket string) bool { return p.hasPermission(bucket, List) }
 
-// CanAudit reports whether the peer may read the whole audit log.
+// CanAudit reports whether the peer may read the whole audit log, and the state of the cluster.
 func (p *Peer) CanAudit() bool { return p.hasPermission(AllBuckets, Audit) }
 
 // HasNarrowPermission reports whether the certificate lists List or Audit, with which release 0.4.0 cannot parse it.

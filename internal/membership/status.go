@@ -39,6 +39,8 @@ type Status struct {
 	ReservedBytes int64 `json:"-" cbor:"ReservedBytes,omitempty"`
 	// IsEncrypted reports whether the data directory is on dm-crypt. It is nil if the server cannot tell.
 	IsEncrypted *bool `json:"disk_encrypted,omitempty"`
+	// HasEntropyDevice reports whether the server mixes a hardware source into its randomness. Release 0.4.0 sends nil.
+	HasEntropyDevice *bool `json:"-" cbor:"HasEntropyDevice,omitempty"`
 	// ScrubbedAt is the start of the last scrub that read every share, or zero.
 	ScrubbedAt time.Time `json:"scrubbed_at,omitzero"`
 	// RepairBytes counts the repair bytes that the server has sent since it started.
@@ -71,7 +73,7 @@ type Status struct {
 	ReadLatency latency.Counts `json:"-" cbor:"ReadLatency"`
 }
 
-// Inspect asks one server for its Status. It needs the operate grant.
+// Inspect asks one server for its Status. It needs the operate or the audit grant.
 var Inspect = transport.Endpoint[struct{}, Status]{Method: transport.MembershipMethods + 1, Priority: transport.Interactive}
 
 // Inspection is the result of Inspect on one server. Status is nil if Err is not.

@@ -19,12 +19,7 @@ func (i *Issuer) checkHosts(added []ServerEntry) error {
 	if i.options.AllowSharedHosts {
 		return nil
 	}
-	serversByHost := map[string][]topology.ServerID{}
-	for _, server := range append(i.config.ListServers(), i.config.ListSpares()...) {
-		address, _ := i.config.GetMachineAddress(server)
-		host := getCanonicalHost(address)
-		serversByHost[host] = append(serversByHost[host], server)
-	}
+	serversByHost := GroupServersByHost(i.config)
 	for _, entry := range added {
 		host := getCanonicalHost(entry.Address)
 		servers := serversByHost[host]
@@ -40,6 +35,17 @@ func (i *Issuer) checkHosts(added []ServerEntry) error {
 		}
 	}
 	return nil
+}
+
+// GroupServersByHost returns the servers and spares of each host. All loopback addresses are one host.
+func GroupServersByHost(config *topology.Config) map[string][]topology.ServerID {
+	serversByHost := map[string][]topology.ServerID{}
+	for _, server := range append(config.ListServers(), config.ListSpares()...) {
+		address, _ := config.GetMachineAddress(server)
+		host := getCanonicalHost(address)
+		serversByHost[host] = append(serversByHost[host], server)
+	}
+	return serversByHost
 }
 
 // IsLocalCluster reports whether every server of config has a loopback address.

@@ -44,6 +44,7 @@ func (s *Server) getStatus() *membership.Status {
 		ReservedBytes:         space.ReservedBytes,
 		Version:               buildinfo.GetVersion(),
 		MaxCatalogFormat:      topology.LatestCatalogFormat,
+		HasEntropyDevice:      new(s.config.EntropyDevice != ""),
 		IsEncrypted:           s.isEncrypted,
 		ScrubbedAt:            s.scrubber.GetScrubTime(),
 		RepairBytes:           repair.SameGroup.SentBytes + repair.CrossGroup.SentBytes,
@@ -66,7 +67,7 @@ func (s *Server) getStatus() *membership.Status {
 }
 
 func (s *Server) handleInspect(_ context.Context, peer *identity.Peer, _ *struct{}) (*membership.Status, error) {
-	if err := peer.RequireOperator(); err != nil {
+	if err := peer.RequireAuditor(); err != nil {
 		return nil, err
 	}
 	status := s.getStatus()

@@ -44,7 +44,9 @@
 - [The mount](mount.md)
 - [When the source of a move erases its share](moved-shares.md)
 - [One set of formats for extents, repair, renewal, renames and grants](new-formats.md)
+- [A root key that stays offline](offline-root.md)
 - [One supported predecessor, and one offline migration](one-predecessor.md)
+- [Refusing a server's kept key](origin-check.md)
 - [Packed local repair](packed-local-repair.md)
 - [The client's token pins a download](pinned-ranges.md)
 - [Prefix grants and people](prefix-grants.md)

@@ -36,6 +36,30 @@ func (o *Operator) FetchPublishedCertificates(ctx context.Context) ([]string, er
 	return o.fetchCertificates(ctx, published)
 }
 
+// CollectCertificates returns the published certificates and the valid ones below directories, in PEM.
+func (o *Operator) CollectCertificates(ctx context.Context, directories []string) (collected [][]byte, err error) {
+	refreshCtx, cancel := context.WithTimeout(ctx, o.Timeout)
+	defer cancel()
+	// The map brings the configuration that decides which certificates are valid.
+	if _, err := o.Session.Catalog.RefreshMap(refreshCtx); err != nil {
+		return nil, err
+	}
+	for _, directory := range directories {
+		certificates, _, err := o.readCertificates(directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, certificate := range certificates {
+			collected = append(collected, certificate.PEM)
+		}
+	}
+	published, err := o.FetchPublishedCertificates(ctx)
+	for _, text := range published {
+		collected = append(collected, []byte(text))
+	}
+	return collected, err
+}
+
 // fetchCertificates returns the published PEM text for the subject of each of certificates, or "".
 func (o *Operator) fetchCertificates(ctx context.Context, certificates []catalog.PublishedCertificate) ([]string, error) {
 	const concurrency = 32

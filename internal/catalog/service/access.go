@@ -52,6 +52,13 @@ func requireServerOrOperator(peer *identity.Peer) error {
 	return peer.RequireOperator()
 }
 
+func requireServerOrAuditor(peer *identity.Peer) error {
+	if peer.IsServer() {
+		return nil
+	}
+	return peer.RequireAuditor()
+}
+
 func requireGroupMember(peer *identity.Peer, group topology.GroupID) error {
 	if !peer.IsServer() || peer.Server.Group != group {
 		return errcode.New(errcode.Permission, "%s is not a server of group %s", peer.GetSubject(), group)

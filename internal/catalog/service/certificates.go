@@ -14,7 +14,7 @@ import (
 func (s *Service) registerCertificateQueries() {
 	registerHandler(s, catalog.CertificateEndpoint, s.handleCertificate)
 	registerQuery(s, catalog.CertificatesEndpoint,
-		func(peer *identity.Peer, _ *string) error { return requireServerOrOperator(peer) },
+		func(peer *identity.Peer, _ *string) error { return requireServerOrAuditor(peer) },
 		func(view *queries.View, _ *identity.Peer, startAfter *string) (*catalog.Page[catalog.PublishedCertificate], error) {
 			return view.ListCertificates(*startAfter), nil
 		})
@@ -41,7 +41,7 @@ func (s *Service) verifyCertificates(certificates *[]catalog.PublishedCertificat
 // handleCertificate answers a server from the local state while no catalog serves. A cold start or a recovery may need the
 // servers that wait for their renewals, and a certificate is verified without the catalog.
 func (s *Service) handleCertificate(ctx context.Context, peer *identity.Peer, subject *string) (published *catalog.PublishedCertificate, err error) {
-	if err := requireServerOrOperator(peer); err != nil && *subject != peer.GetSubject() {
+	if err := requireServerOrAuditor(peer); err != nil && *subject != peer.GetSubject() {
 		return nil, err
 	}
 	query := func(view *queries.View) (*catalog.PublishedCertificate, error) {

@@ -100,7 +100,9 @@ func (s *Service) registerBucketQueries() {
 	registerQuery(s, catalog.BucketsEndpoint, requireClient,
 		func(view *queries.View, peer *identity.Peer, request *catalog.BucketsRequest) (*catalog.Page[catalog.Bucket], error) {
 			hasPrefixGrant := s.grants.NewDecision(view).NewBucketFilter(peer)
-			return view.ListBuckets(request.StartAfter, func(name string) bool { return isBucketVisible(peer, name) || hasPrefixGrant(name) }), nil
+			return view.ListBuckets(request.StartAfter, func(name string) bool {
+				return isBucketVisible(peer, name) || peer.CanAudit() || hasPrefixGrant(name)
+			}), nil
 		})
 	registerQuery(s, catalog.RetiredDisksEndpoint, requireClient,
 		func(view *queries.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {

@@ -182,7 +182,7 @@ func (c *controller) isUnreachable(group topology.GroupID) bool {
 }
 
 func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.Status, error) {
-	if err := requireServerOrOperator(peer); err != nil {
+	if err := requireServerOrAuditor(peer); err != nil {
 		return nil, err
 	}
 	leader := s.controller.Load()

@@ -19,6 +19,7 @@ func NewCommand(flags *base.Flags) *cobra.Command {
 		newReleaseLostSharesCommand(flags),
 		newRestoreCatalogCommand(flags),
 		newRetiredDisksCommand(flags),
+		newSecrecyReportCommand(flags),
 		newUsageCommand(flags),
 		newWaitHealthyCommand(flags),
 		newCheckCommand(flags),

@@ -122,7 +122,7 @@ func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) e
   3. Start the servers. The catalog finds the shares that have moved since the backup.
   4. Run 'coset admin accept-lost-commits --confirm'. Until then, buckets that may have changed since the backup refuse reads.
   5. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
-  6. Run 'coset admin publish-certificates ca/issued', so that labs and servers can fetch the certificates issued since the backup.
+  6. Run 'coset admin publish-certificates ca/issued', for limited keys too, so that labs and servers can fetch their newer certificates.
   7. Repeat the writes, deletes, bucket settings, quotas and maintenance marks that came after the backup.
   8. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up. Then repeat the purges and drains.
 The list of retired disks lacks any disk that both joined and left after the backup.
