@@ -89,7 +89,9 @@ func (b *testbed) verifyRange(key string, offset, length int64, expected []byte)
 }
 
 func (b *testbed) readParts(key string) error {
-	return b.visitParts(func(index int, part []byte) error { return b.verifyRange(key, int64(index*partBytes), int64(len(part)), part) })
+	return b.visitParts(func(index int, part []byte) error {
+		return b.verifyRange(key, int64(index*partBytes), int64(len(part)), part)
+	})
 }
 
 // measureTransfer logs the rate of transfer from cold caches, and the work of a disk without a voter.

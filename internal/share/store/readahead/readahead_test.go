@@ -99,7 +99,9 @@ func readFilesConcurrently(table *Table, cache *fifoCache, readerCount, fileCoun
 			fileNumber, offset := position/partCount*readerCount+reader, position%partCount*partLength
 			tracker, read := table.GetTracker(uint64(fileNumber)), byterange.New(offset, offset+partLength)
 			tracker.RecordRead(read)
-			tracker.DetectEviction(read, func(offset int64) bool { return !slices.Contains(cache.pages, [2]int64{fileNumber, offset / cachePageSize}) })
+			tracker.DetectEviction(read, func(offset int64) bool {
+				return !slices.Contains(cache.pages, [2]int64{fileNumber, offset / cachePageSize})
+			})
 			tracker.Prefetch(read, shareLength, func(window byterange.Range) { cache.loadRange(fileNumber, window) })
 			cache.loadRange(fileNumber, read)
 		}
