@@ -125,7 +125,9 @@ func (w *Window) recordDeliveryLocked(flight *Flight, call *transport.Call, char
 	if charge.load != 0 {
 		wallTime, latency := time.Now(), now-charge.sendTime
 		sample := congestion.Sample{StartTime: wallTime.Add(-latency), Delay: call.TransitTime, ServiceTime: max(0, latency-call.TransitTime)}
-		sample.Load, sample.IsAlone = float64(charge.load), charge.load == flight.size
+		// The first call of a burst meets no queue on any link. In the startup, that would multiply the window by its largest step.
+		sample.Load = float64(charge.load)
+		sample.IsAlone = charge.load == flight.size && (w.link.controller.HasQueued() || w.countBytesInFlight() == 0)
 		w.link.recordCall(wallTime, measurement{
 			Sample: sample, firstIndex: call.Tag - int(flight.servers[call.Tag].Slot),
 			deliveredBytes: w.deliveredBytes.Load() - charge.deliveredBytes, wasQueued: charge.wasQueued,
