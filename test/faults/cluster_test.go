@@ -98,7 +98,22 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 	require.NoError(test, err)
 	test.Cleanup(c.session.Close)
 	c.config = c.session.Credentials.GetConfig()
+	test.Cleanup(func() {
+		if test.Failed() {
+			c.dumpGoroutines()
+		}
+	})
 	return c
+}
+
+// dumpGoroutines ends every running server with SIGQUIT, which appends its goroutines to its log.
+func (c *faultCluster) dumpGoroutines() {
+	for _, server := range c.config.ListServers() {
+		if pid, err := c.FindProcessID(server); err == nil && pid != 0 {
+			_ = syscall.Kill(pid, syscall.SIGQUIT)
+		}
+	}
+	time.Sleep(5 * time.Second)
 }
 
 func (c *faultCluster) openClient(zone int, timeout time.Duration) libraryClient {
