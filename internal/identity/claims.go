@@ -61,7 +61,7 @@ func ParseClaims(certificate *x509.Certificate) (*Peer, error) {
 		Issuer:   certificate.Issuer.CommonName,
 	}
 	publicKey, _ := certificate.PublicKey.(ed25519.PublicKey)
-	peer.keyFingerprint = GetKeyFingerprint(publicKey)
+	peer.publicKey, peer.keyFingerprint = GetPublicKey(certificate), GetKeyFingerprint(publicKey)
 	var err error
 	switch claims.Host {
 	case Server.String():

@@ -75,7 +75,8 @@ type Peer struct {
 
 	// listsWithdrawals is false for a server, and for a certificate from before release 0.5.0.
 	listsWithdrawals bool
-	// keyFingerprint is that of the certificate's public key.
+	// keyFingerprint is that of publicKey, which is the certificate's.
+	publicKey      PublicKey
 	keyFingerprint uint64
 	// authorityKeys are the public keys of the CAs in the verified chains.
 	authorityKeys []string

@@ -26,6 +26,9 @@ func GetPublicKey(certificate *x509.Certificate) (key PublicKey) {
 // GetPublicKey returns the key of the process's certificate.
 func (c *Credentials) GetPublicKey() PublicKey { return GetPublicKey(c.getKeyPair().certificate.Leaf) }
 
+// GetPublicKey returns the key of the peer's certificate, which the handshake of a connection has proved.
+func (p *Peer) GetPublicKey() PublicKey { return p.publicKey }
+
 // GetCertificates returns the process's certificate chain, in DER. Callers must not modify it.
 func (c *Credentials) GetCertificates() [][]byte { return c.getKeyPair().certificate.Certificate }
 

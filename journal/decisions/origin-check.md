@@ -28,6 +28,11 @@ and is refused 60 s later. Whatever a server sends, or takes as a response, is o
 
 A server of release 0.4.0 cannot answer, and is exempt. Once the upgrade has ended, all requests under its ALPN identifier are refused, so an intruder cannot claim that exemption.
 
+## Cost
+
+A new connection with its first request took 2.04 to 2.12 ms of CPU time without a check, and 2.31 to 2.38 ms with one: 13% more. That is both ends on loopback with one processor, in three alternating
+runs of 400 connections on a loaded machine. The first request also waits two round trips. The effect on a whole rebuild was not measured.
+
 ## What a kept key can still do
 
 - With the address, or as an active attacker on the path to it, everything that the server can. Pins would have refused that at the servers which had advanced theirs.

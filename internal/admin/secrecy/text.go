@@ -10,8 +10,8 @@ import (
 	"time"
 )
 
-// maxListedHostCount limits the shared hosts of the text form.
-const maxListedHostCount = 20
+// maxListedCount limits the shared hosts of the text form, and the labs that can read every file without a grant on all buckets.
+const maxListedCount = 20
 
 func (r *Report) addFindings() {
 	addIf := func(condition bool, format string, arguments ...any) {
@@ -20,7 +20,8 @@ func (r *Report) addFindings() {
 		}
 	}
 	tolerated, disks := r.Thresholds.ServerCount, r.RetiredDisks
-	addIf(len(r.SharedHosts) > 0, "Hosts are shared, so %d of them have more than the %d servers that learn nothing.", r.countHostsAboveThreshold(), tolerated)
+	addIf(len(r.SharedHosts) > 0, "Hosts are shared, so control of %d host(s) gives more than the %d servers that learn nothing.",
+		r.countHostsAboveThreshold(), tolerated)
 	addIf(disks.ExposedIndexCount > 0, "Retired disks may hold %d share index(es) of one file. Whoever has them needs only %d more server(s) or link(s) to learn "+
 		"ciphertext; see coset admin retired-disks.", disks.ExposedIndexCount, max(0, tolerated+1-disks.ExposedIndexCount))
 	addIf(disks.UnknownCount > 0, "The contents of %d retired disk(s) are unknown, and not counted.", disks.UnknownCount)
@@ -65,10 +66,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		thresholds.ServerCount, thresholds.ServerCount-thresholds.ServerCount/2, thresholds.ServerCount/2, thresholds.TrunkCount)
 	printLine("  Rebuild a file\trank %d of its %d shares; during an outage, a new file may get %d", thresholds.Dimension, thresholds.ShareCount, thresholds.MinDimension)
 	printLine("\nShared hosts: %d", len(r.SharedHosts))
-	for _, host := range r.SharedHosts[:min(len(r.SharedHosts), maxListedHostCount)] {
+	for _, host := range r.SharedHosts[:min(len(r.SharedHosts), maxListedCount)] {
 		printLine("  %s\t%d servers, with %d share index(es)", host.Name, len(host.Servers), host.ShareIndexCount)
 	}
-	if len(r.SharedHosts) > maxListedHostCount {
+	if len(r.SharedHosts) > maxListedCount {
 		printLine("  --json lists the others")
 	}
 	printLine("\nEntropy: %d servers with a hardware device, %d with the kernel only, %d unknown", len(r.Entropy.Hardware), len(r.Entropy.Kernel), len(r.Entropy.Unknown))
@@ -78,13 +79,22 @@ func (r *Report) WriteText(output io.Writer) error {
 	for _, dimension := range slices.Sorted(maps.Keys(r.SegmentCounts)) {
 		printLine("  dimension %d\t%d segment(s)", dimension, r.SegmentCounts[dimension])
 	}
-	printLine("\nCan read every file, going by %d certificate(s) of labs", r.CertificateCount)
+	printLine("\nCan read every file: %d, going by %d certificate(s) of labs", len(r.Readers), r.CertificateCount)
+	labCount := 0
 	for _, reader := range r.Readers {
+		if reader.Kind == "lab" && !reader.CoversLaterBuckets {
+			if labCount++; labCount > maxListedCount {
+				continue
+			}
+		}
 		detail := "can certify any reader"
 		if !reader.ExpiresAt.IsZero() {
 			detail = fmt.Sprintf("%s, expires %s", reader.Grants, reader.ExpiresAt.Format(time.DateOnly))
 		}
 		printLine("  %s\t%s\t%s", reader.Kind, reader.Name, detail)
+	}
+	if labCount > maxListedCount {
+		printLine("  and %d more labs whose grants name every bucket with files; --json lists them", labCount-maxListedCount)
 	}
 	printLine("\nLimited keys: %d", len(r.LimitedKeys))
 	for _, key := range r.LimitedKeys {

@@ -142,10 +142,11 @@ func (v *Voter) VerifyMutation(clusterMap *topology.Map, peer *identity.Peer, mu
 	return nil
 }
 
-// verifyOwnKey returns the key of certificates, if they are valid and name peer.
+// verifyOwnKey returns the key of certificates, if they are valid and have the name and the key of peer. A limited key can certify anyone's
+// public key, and the catalog would then take that certificate for the key's.
 func (v *Voter) verifyOwnKey(peer *identity.Peer, certificates [][]byte) (identity.PublicKey, error) {
 	claimed, key, err := identity.ParseSigner(certificates)
-	if err != nil || claimed.GetSubject() != peer.GetSubject() {
+	if err != nil || claimed.GetSubject() != peer.GetSubject() || key != peer.GetPublicKey() {
 		return key, errcode.New(errcode.Permission, "the request's certificate is not one of %s", peer.GetSubject())
 	}
 	return key, v.verifier.CheckSigner(key, certificates)

@@ -87,10 +87,14 @@ func (t *Rules) revokeUnauthorizedGrants(key identity.PublicKey, renewed *identi
 // renewSigner lets the grants and names of a key outlast the certificate under which it signed them.
 func (t *Rules) renewSigner(certificatePEM []byte) {
 	chain, err := identity.ParseCertificates(certificatePEM)
-	if err != nil || t.GetSigner(identity.GetPublicKey(chain[0])).Serial == 0 {
+	if err != nil {
 		return
 	}
-	t.storeSigner(identity.EncodeSignerChain(chain))
+	// A limited key can certify the public key of another key's lab, but not that lab's name.
+	previous, _, previousErr := identity.ParseSigner(t.GetSigner(identity.GetPublicKey(chain[0])).Certificates)
+	if renewed, err := identity.ParseClaims(chain[0]); err == nil && previousErr == nil && renewed.GetSubject() == previous.GetSubject() {
+		t.storeSigner(identity.EncodeSignerChain(chain))
+	}
 }
 
 func (t *Rules) RevokeGrant(revocation *grant.Revocation) error {
