@@ -5,7 +5,11 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/transport"
 )
+
+// LockLogEndpoint gives a server the first page of a range of the lock log.
+var LockLogEndpoint = newEndpoint[objectlock.LogRange, objectlock.LogPage](0x2b1, transport.Interactive)
 
 // SetLockRequest changes the lock of Version, or of the current version if that is nil.
 type SetLockRequest struct {
@@ -51,6 +55,12 @@ func (m *Mutation) validateWrittenLock() error {
 func (m *Mutation) SetsLocks() bool {
 	return m.SetLock != nil || m.getWrittenLock() != objectlock.Lock{} ||
 		m.CreateBucket != nil && m.CreateBucket.HasLocks || m.ConfigureBucket != nil && m.ConfigureBucket.DefaultRetention != nil
+}
+
+// AcknowledgesLocks reports whether result tells the caller of the mutation that a lock is in force.
+func (m *Mutation) AcknowledgesLocks(result *MutationResult) bool {
+	return result.Code == errcode.OK && (m.SetsLocks() || result.Version != nil && result.Version.Lock != objectlock.Lock{}) ||
+		result.Purge != nil && len(result.Purge.Locked) > 0
 }
 
 // MayMeetLocks reports whether the mutation can create, change or destroy a version.

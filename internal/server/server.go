@@ -57,8 +57,8 @@ type Options struct {
 	SkipsBootstrapQuorum bool
 	// InlineLength is store.Options.InlineLength. It lets a test create share files from small objects.
 	InlineLength int64
-	// ClockError is service.Options.ClockError. It lets a test give the catalog a wrong clock.
-	ClockError time.Duration
+	// GetClockError is that of service.Options. It lets a test give the catalog a wrong clock.
+	GetClockError func() time.Duration
 }
 
 // Server is a running storage server. Its exported parts are for tests and metrics.
@@ -188,7 +188,7 @@ func (s *Server) startServices() (err error) {
 	s.CatalogService, err = service.New(service.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog,
 		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: logger, OnFailure: s.stop, CheckBootstrap: s.checkBootstrap,
-		Grants: grants, ClockError: s.options.ClockError,
+		Grants: grants, GetClockError: s.options.GetClockError,
 	})
 	if err != nil {
 		return errors.Join(fmt.Errorf("open the catalog: %w", err), listener.Close())

@@ -69,7 +69,7 @@ type call[Request, Value any] struct {
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
-	// blockedErr is the last refusal by a blocked bucket. It explains a timeout better than lastErr.
+	// blockedErr is the last refusal by a blocked bucket, or the leader's last reason for an unknown outcome. It explains a timeout better than lastErr.
 	blockedErr error
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
@@ -224,7 +224,8 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 				c.candidates = nil // The other voters would only name the same leader.
 			}
 		}
-		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) {
+		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) ||
+			errcode.GetCode(result.err) == errcode.OutcomeUnknown && !errors.Is(result.err, transport.ErrInterrupted) {
 			c.blockedErr = result.err
 		}
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.

@@ -45,7 +45,9 @@ func (s *Service) runLostCommitSurvey(ctx context.Context) {
 		if err == nil && !needsSurvey || wait.Sleep(ctx, lostCommitPollInterval) != nil {
 			return
 		}
-		if summary := s.machine.GetSummary(); summary != nil && needsSurvey {
+		// A lost withdrawal changes no share, so only the survey of the locks can block its bucket.
+		lockLog, err := readLocal(s, (*queries.View).GetLockLogState)
+		if summary := s.machine.GetSummary(); summary != nil && needsSurvey && err == nil && !lockLog.NeedsSurvey {
 			if err := s.surveyLostCommits(ctx, summary, answers); err != nil && ctx.Err() == nil {
 				s.options.Logger.Warn("record the buckets with lost commits", "error", err)
 			}

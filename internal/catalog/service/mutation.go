@@ -95,6 +95,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err == nil {
 		err = s.markDelete(mutation, result)
 	}
+	if err == nil && mutation.AcknowledgesLocks(&result.MutationResult) {
+		err = s.locks.WaitForCopies(ctx)
+	}
 	switch errcode.GetCode(err) {
 	case errcode.OK:
 		if result.Move != nil {

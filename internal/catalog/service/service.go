@@ -56,8 +56,8 @@ type Options struct {
 	Grants *grant.Verifier
 	// CheckBootstrap, if set, must return nil before this server, as the leader, creates an empty catalog.
 	CheckBootstrap func(context.Context) error
-	// ClockError is added to the wall clock by tests.
-	ClockError time.Duration
+	// GetClockError, if set, lets a test add to the wall clock.
+	GetClockError func() time.Duration
 }
 
 // Service is one server's part of the catalog.
@@ -235,4 +235,9 @@ func newRecoveryCommand(caller string, isLossless bool) []byte {
 
 func getWallTime() catalog.Timestamp { return catalog.Timestamp(time.Now().UnixNano()) }
 
-func (s *Service) readWallClock() time.Time { return time.Now().Add(s.options.ClockError) }
+func (s *Service) readWallClock() time.Time {
+	if s.options.GetClockError != nil {
+		return time.Now().Add(s.options.GetClockError())
+	}
+	return time.Now()
+}

@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
 	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
@@ -75,6 +76,11 @@ func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Pee
 }
 
 func (s *Service) registerLocks() {
+	registerQuery(s, catalog.LockLogEndpoint, func(peer *identity.Peer, _ *objectlock.LogRange) error { return peer.RequireServer() },
+		func(view *queries.View, _ *identity.Peer, selected *objectlock.LogRange) (*objectlock.LogPage, error) {
+			return view.ListLockLog(*selected)
+		})
+	locks.RegisterKeeper(s.options.Server, s.options.Catalog, s.options.FS, s.options.DataDirectory)
 	s.locks = locks.NewLeader(locks.Options{
 		Credentials: s.options.Credentials, Server: s.options.Server, Client: s.options.Client, Logger: s.options.Logger,
 		GetSummary: s.machine.GetSummary, Propose: s.proposeCommand, ReadWallClock: s.readWallClock,

@@ -59,6 +59,8 @@ func (t *execution) runDueTasks(budget int) int {
 			t.ScheduleTask(t.Counters.Clock+t.Config.Timing.Retention, due)
 		} else if due.Upload != nil {
 			t.ExpireUpload(due.Upload, due.PartList)
+		} else if due.LockSequence != 0 {
+			t.DeleteLockRecord(due.LockSequence)
 		} else if due.Grant != nil {
 			t.ForgetGrant(due.Grant)
 		} else if due.Trim != nil {

@@ -59,6 +59,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		t.recordLostCommits(command.RecordLostCommits)
 	case command.MergeRevocations != nil:
 		t.MergeRevocations(command.MergeRevocations)
+	case command.MergeLocks != nil:
+		t.MergeLocks(command.MergeLocks)
 	case command.EndLocks != nil:
 		t.EndLocks(*command.EndLocks)
 	case command.RecordRecovery != nil:

@@ -16,7 +16,13 @@ import (
 )
 
 // restoreState acts as the first leader of a catalog that starts from the present state.
+// restoreState also ends the survey of the locks, which finds none.
 func (h *harness) restoreState() {
+	h.startRestore()
+	h.mergeLocks(nil)
+}
+
+func (h *harness) startRestore() {
 	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion}})
 }
 

@@ -38,6 +38,9 @@ func (t *execution) deferIfBlocked(mutation *catalog.Mutation) error {
 	if !t.Cluster.Map.HasProtectedShares {
 		return nil
 	}
+	if err := t.DeferDuringLockSurvey(mutation); err != nil {
+		return err
+	}
 	err := t.CheckMutationNotBlocked(mutation)
 	t.Result.IsProvisional = err != nil
 	return err

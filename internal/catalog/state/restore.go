@@ -41,6 +41,7 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	t.Counters.BackupSequence, t.Counters.BackedUpUntil = t.Counters.AuditSequence, max(t.Counters.BackedUpUntil, t.GetLatestTime())
 	t.blockReads()
 	t.SuspendGrants()
+	t.StartLockSurvey()
 	t.AppendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.Counters.Totals.ObjectCount))
 	if t.HasFormat5() {
 		t.DeleteRecord(schema.GroupTimersKey)

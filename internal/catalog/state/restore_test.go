@@ -129,6 +129,8 @@ func (h *harness) restoreStateAt(now catalog.Timestamp) {
 	command := commands.NewInitializeCommand(&commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion})
 	command.Time = now
 	h.applyBatch(codec.Marshal(command))
+	survey := &commands.LockSurvey{RestoreEpoch: h.getMap().RestoreEpoch, IsComplete: true}
+	h.applyBatch(codec.Marshal(&commands.Command{Time: now, MergeLocks: survey}))
 }
 
 func TestLaterRestoreOfOlderBackupHasHigherEpochs(t *testing.T) {

@@ -4,6 +4,7 @@ package locks
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -46,6 +47,8 @@ type Options struct {
 type Leader struct {
 	Options
 	clockSample atomic.Pointer[clockSample]
+	// replication is set while this server leads a catalog that needs no survey.
+	replication atomic.Pointer[replication]
 }
 
 // NewLeader registers the handler by which other leaders read this server's clock.
@@ -65,11 +68,25 @@ func (l *Leader) Run(ctx context.Context) {
 		}
 	}
 	tasks.Go(func() { l.runClockSamples(ctx) })
+	for err := l.runSurvey(ctx); err != nil; err = l.runSurvey(ctx) {
+		if wait.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+		l.Logger.Warn("collect the locks that the restored catalog lacks", "error", err)
+	}
+	r := &replication{ctx: ctx, keepers: map[topology.ServerID]*keeperProgress{}, progressed: make(chan struct{})}
+	l.replication.Store(r)
 	for wait.Sleep(ctx, pollInterval) == nil {
-		if err := l.endDueLocks(ctx); err != nil && ctx.Err() == nil {
-			l.Logger.Warn("purge or expire the versions whose locks have ended", "error", err)
+		_, err := l.updateKeepers(r)
+		if err = errors.Join(err, l.endDueLocks(ctx)); err != nil && ctx.Err() == nil {
+			l.Logger.Warn("copy the lock log, and end the locks that are due", "error", err)
 		}
 	}
+	l.replication.Store(nil)
+	r.mutex.Lock() // No later call of updateKeepers starts a task.
+	clear(r.keepers)
+	r.mutex.Unlock()
+	r.tasks.Wait()
 }
 
 func (l *Leader) hasFormat5() bool {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -37,6 +38,30 @@ func (t *Rules) MarkUnexamined(placement topology.PlacementID) {
 	totals.ExaminedSequence, totals.RestoredSequence = 0, totals.LastSequence
 	t.storePlacementTotals(placement, &totals)
 	t.EditCluster().WasRestored = true
+}
+
+// RestoreSegment registers a segment of the lost history, or the further rows of an extent, as unconfirmed. If its placement is unknown,
+// any other serves until the shares are located.
+func (t *Rules) RestoreSegment(logged *catalog.SegmentRecord, shareLength int64) {
+	id, record := logged.Descriptor.ComputeID(), &schema.SegmentRecord{Record: *logged, ShareLength: shareLength}
+	shorter := t.FindSegment(id)
+	if shorter != nil && shorter.ShareLength >= shareLength {
+		return
+	}
+	if !t.Cluster.WasRestored {
+		t.EditCluster().WasRestored = true
+	}
+	var generation schema.GenerationRecord
+	if placements := t.Cluster.Map.Placements; shorter != nil {
+		record.Record.Placement = shorter.Record.Placement
+		generation = t.removeIndexEntry(shorter)
+	} else if t.Cluster.Map.FindPlacement(logged.Placement) == nil {
+		record.Record.Placement = placements[slices.IndexFunc(placements, func(placement topology.Placement) bool { return placement.Successor == 0 })].ID
+	}
+	t.insertSegment(id, record, 0, generation)
+	if t.setUnconfirmed(record, true); shorter != nil {
+		t.moveExposure(record.Record.Placement, shorter.Sequence, record, nil)
+	}
 }
 
 func (t *Rules) UpdateLocations(update *commands.LocationUpdate) error {

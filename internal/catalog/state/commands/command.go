@@ -46,8 +46,9 @@ type Command struct {
 	ChangeHolder *HolderChange `cbor:"100,keyasint,omitempty"`
 	// ConfirmedTime is the median of the voters' wall clocks, or 0 if the leader has no recent one. Locks depend on no other time.
 	ConfirmedTime objectlock.Time `cbor:"110,keyasint,omitempty"`
-	// EndLocks needs format 5.
-	EndLocks *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
+	// EndLocks and MergeLocks need format 5.
+	MergeLocks *LockSurvey       `cbor:"112,keyasint,omitempty"`
+	EndLocks   *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -212,5 +213,16 @@ type RevocationSurvey struct {
 	RestoreEpoch uint64
 	Revocations  []grant.Revocation
 	// IsComplete makes the other grants valid again.
+	IsComplete bool
+}
+
+// LockSurvey holds the entries of a range of the lock log that servers have copied, and a restored catalog lacks.
+type LockSurvey struct {
+	objectlock.LogRange
+	RestoreEpoch uint64
+	Records      []schema.LockRecord
+	// SkippedSequence is that of schema.LockLogState.
+	SkippedSequence uint64
+	// IsComplete means that no entry follows the range.
 	IsComplete bool
 }

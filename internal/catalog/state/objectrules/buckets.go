@@ -20,20 +20,28 @@ func (t *Rules) CreateBucket(request *catalog.CreateBucketRequest) error {
 	if t.Counters.Totals.BucketCount >= catalog.MaxBucketCount {
 		return errcode.New(errcode.Quota, "the cluster has reached its limit of %d buckets", catalog.MaxBucketCount)
 	}
-	bucket := &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.Counters.Time, IsWriteOnce: request.IsWriteOnce}}
-	bucket.PredecessorDeletedAt = t.FindTombstone(schema.HashName(bucket.Name, bucketTombstoneName)).ChangedAt
-	if err := t.recordBucketChange(bucket.Name, 0, bucketTombstoneName); err != nil {
+	predecessorDeletedAt := t.FindTombstone(schema.HashName(request.Name, bucketTombstoneName)).ChangedAt
+	if err := t.recordBucketChange(request.Name, 0, bucketTombstoneName); err != nil {
 		return err
 	}
+	bucket := t.addBucket(request)
+	bucket.PredecessorDeletedAt = predecessorDeletedAt
+	t.storeBucket(bucket)
+	return nil
+}
+
+// addBucket leaves it to the caller to store the result.
+func (t *Rules) addBucket(request *catalog.CreateBucketRequest) *schema.BucketRecord {
+	bucket := &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.Counters.Time, IsWriteOnce: request.IsWriteOnce}}
 	bucket.Changes.CreatedAt = t.Counters.Position
 	bucket.PurgedKeyCount = t.CountPurgeMarkers(bucket.Name)
 	if request.HasLocks {
-		bucket.Versioning, bucket.HasLocks = catalog.VersioningEnabled, true
+		bucket.Versioning = catalog.VersioningEnabled
+		t.logLockSettings(bucket)
 	}
-	t.storeBucket(bucket)
 	t.Counters.Totals.BucketCount++
 	t.AppendAudit(catalog.AuditCreateBucket, request.Name, "", fmt.Sprintf("write_once=%t", request.IsWriteOnce))
-	return nil
+	return bucket
 }
 
 func (t *Rules) DeleteBucket(name string) error {
@@ -66,6 +74,7 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.dropChanges(bucket, bucket.Changes.End)
 	t.markBucketChanged(name)
 	t.RevokeBucketGrants(name)
+	t.DeleteLockRecord(bucket.LockSequence)
 	t.Counters.Totals.BucketCount--
 	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")
 	return nil

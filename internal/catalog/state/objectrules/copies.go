@@ -94,11 +94,12 @@ func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *
 			object.PartList = t.AllocateSequence()
 			t.StoreRecord(schema.MakeKey(schema.TablePart, object.PartList, 1), &schema.PartRecord{ID: c.lastSource})
 		}
-		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList})
+		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsOriginal: true})
 	}
 	t.StoreRecord(schema.MakeReferenceKey(c.lastSource, object.Head), &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
 	if from.IsMoved {
-		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsMoved: true})
+		isOriginal := !t.RequireSegment(c.original.Head).Record.Descriptor.IsCopy
+		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsMoved: true, IsOriginal: isOriginal})
 		t.deleteObject(bucket, catalog.DeleteTarget{Key: from.Key})
 	}
 }

@@ -65,12 +65,14 @@ func (t *Rules) checkLockSettings(bucket *schema.BucketRecord, request *catalog.
 }
 
 // lockNewVersion gives object, which becomes the current version, the lock of condition or the bucket's default. The caller stores bucket.
-func (t *Rules) lockNewVersion(bucket *schema.BucketRecord, object *schema.ObjectRecord, condition catalog.Condition) {
+func (t *Rules) lockNewVersion(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord, condition catalog.Condition) {
 	object.Lock = condition.Lock
 	if object.Lock.Mode == 0 {
 		object.Lock.Retention = bucket.DefaultRetention.ComputeRetention(t.ConfirmedTime)
 	}
-	bucket.HasLocks = bucket.HasLocks || object.Lock != objectlock.Lock{}
+	if object.Lock != (objectlock.Lock{}) {
+		t.logLock(bucket, key, object)
+	}
 }
 
 // findVersionEntry returns the current or kept version that id selects, directly or by an alias, or nil. A current one has no Sequence.
@@ -87,10 +89,11 @@ func (t *Rules) findVersionEntry(bucket, key string, id *catalog.Tag) *schema.Hi
 	return nil
 }
 
-// storeLock replaces the lock of the version in entry.
+// storeLock replaces the lock of the version in entry. The caller stores bucket.
 func (t *Rules) storeLock(bucket *schema.BucketRecord, entry *schema.HistoryRecord, lock objectlock.Lock) {
 	previous := entry.Object.Lock
-	if entry.Object.Lock = lock; entry.Sequence == 0 {
+	entry.Object.Lock = lock
+	if t.logLock(bucket, entry.Key, entry.Object); entry.Sequence == 0 {
 		t.StoreRecord(schema.MakeObjectKey(bucket.Name, entry.Key), entry.Object)
 	} else {
 		t.StoreRecord(schema.MakeHistoryKey(bucket.Name, entry.Key, entry.Sequence), entry)
@@ -128,9 +131,8 @@ func (t *Rules) SetLock(request *catalog.SetLockRequest) error {
 	if err := t.recordBucketChange(bucket.Name, bucket.PredecessorDeletedAt, lockTombstoneName+string(id[:])); err != nil {
 		return err
 	}
-	bucket.HasLocks = true
-	t.storeBucket(bucket)
 	t.storeLock(bucket, entry, lock)
+	t.storeBucket(bucket)
 	t.Result.Version = new(entry.Object.GetSummary())
 	t.AppendAudit(catalog.AuditSetLock, bucket.Name, request.Key, fmt.Sprintf("%x %s", id, lock))
 	return nil

@@ -109,7 +109,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 		t.recordSelfMove(previous, object, condition)
 		t.releaseNullVersion(bucket, key)
 		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
-		t.lockNewVersion(bucket, object, condition)
+		t.lockNewVersion(bucket, key, object, condition)
 		t.storeCurrentObject(bucket, changelog.Write, key, object)
 	}
 	t.storeBucket(bucket)

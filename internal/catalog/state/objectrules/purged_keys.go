@@ -53,3 +53,23 @@ func (t *Rules) checkNotPurged(bucket *schema.BucketRecord, key string, conditio
 	}
 	return nil
 }
+
+// recordRecentPurge leaves it to the caller to store bucket.
+func (t *Rules) recordRecentPurge(bucket *schema.BucketRecord) {
+	if bucket.LastPurgeRetainedUntil <= t.Counters.Clock {
+		bucket.RecentPurgesStartedAt = t.Counters.Time
+	}
+	bucket.LastPurgeRetainedUntil = t.Counters.Clock + t.Config.Timing.Retention
+}
+
+func (t *Rules) storePurgeTombstone(request *catalog.PurgeRequest) {
+	if !t.HasFormat5() {
+		return
+	}
+	prefix := request.Key
+	if !request.IsPrefix {
+		prefix += queries.KeyTerminator
+	}
+	t.StoreRecord(schema.MakePurgeTombstoneKey(request.Bucket, prefix), &schema.PurgeTombstone{Position: t.Counters.Position, Time: t.Counters.Time})
+	t.Counters.LastPurgePosition = t.Counters.Position
+}

@@ -72,6 +72,11 @@ func (t *Rules) storeSources(upload *schema.UploadRecord, object *schema.ObjectR
 		isSource[source.ID] = true
 		t.StoreRecord(schema.MakeKey(schema.TablePart, object.PartList, uint64(index+1)), &schema.PartRecord{ID: source.ID})
 	}
+	t.emptyPartList(upload, isSource)
+}
+
+// emptyPartList removes the part list of upload, and retires its segments that are no source.
+func (t *Rules) emptyPartList(upload *schema.UploadRecord, isSource map[segment.ID]bool) {
 	for key, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, upload.PartList, 0) {
 		if isSource[part.ID] {
 			t.DeleteRecord(key)

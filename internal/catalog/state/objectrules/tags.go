@@ -100,6 +100,7 @@ func (t *Rules) isRegistrable(descriptor *segment.Descriptor) bool {
 // retireVersion is retireSegments for all segments of a version of key.
 func (t *Rules) retireVersion(bucket, key string, object *schema.ObjectRecord) {
 	t.retireSegments(bucket, key, object.Head, object.PartList)
+	t.DeleteLockRecord(object.LockSequence)
 	if !object.HasTags() {
 		return
 	}

@@ -47,7 +47,8 @@ func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 		bucket.HasUnpinnedRanges, changes = *request.HasUnpinnedRanges, append(changes, fmt.Sprint("unpinned_ranges=", *request.HasUnpinnedRanges))
 	}
 	if request.DefaultRetention != nil {
-		bucket.HasLocks, bucket.DefaultRetention = true, *request.DefaultRetention
+		bucket.DefaultRetention = *request.DefaultRetention
+		t.logLockSettings(bucket)
 		changes = append(changes, fmt.Sprint("default_retention=", bucket.DefaultRetention))
 	}
 	t.storeBucket(bucket)

@@ -3,6 +3,7 @@ package queries
 import (
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // ListDueLockEnds returns the earliest of those that are due at now, up to limit.
@@ -13,4 +14,26 @@ func (v *View) ListDueLockEnds(now objectlock.Time, limit int) (ends []schema.Lo
 		}
 	}
 	return ends
+}
+
+// GetLockLogState returns the zero value for a catalog that has had neither a lock nor a restore.
+func (v *View) GetLockLogState() (logState schema.LockLogState) {
+	v.LoadRecord(schema.LockLogStateKey, &logState)
+	return logState
+}
+
+// ListLockLog returns the first page of selected.
+func (v *View) ListLockLog(selected objectlock.LogRange) (*objectlock.LogPage, error) {
+	if last := v.GetLockLogState().LastSequence; selected.After >= selected.Through || selected.Through > last {
+		return nil, errcode.New(errcode.Invalid, "the range is from %d to %d, and the lock log ends at %d", selected.After, selected.Through, last)
+	}
+	page, size := &objectlock.LogPage{LogRange: selected}, 0
+	for key, record := range ScanRecords[[]byte](v, schema.MakeKey(schema.TableLockLog, selected.After+1), schema.MakeKey(schema.TableLockLog, selected.Through+1)) {
+		page.Entries = append(page.Entries, objectlock.LogEntry{Sequence: schema.GetLastNumber(key), Record: *record})
+		if size += len(*record); size >= objectlock.MaxPageSize {
+			page.Through = schema.GetLastNumber(key)
+			break
+		}
+	}
+	return page, nil
 }

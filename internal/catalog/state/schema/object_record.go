@@ -32,7 +32,9 @@ type ObjectRecord struct {
 	// Tags is the segment that seals the version's tags, or zero. TagsChangedAt is the position of the last SetTagsRequest.
 	Tags          segment.ID
 	TagsChangedAt catalog.Position
-	Lock          objectlock.Lock
+	// LockSequence is that of the last entry of the lock log for the version, or 0.
+	Lock         objectlock.Lock
+	LockSequence uint64
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -60,6 +62,7 @@ type versionedObject struct {
 	HasManifest      bool                `cbor:"9,keyasint,omitempty"`
 	Hint             []byte              `cbor:"10,keyasint,omitempty"`
 	Lock             objectlock.Lock     `cbor:"110,keyasint,omitzero"`
+	LockSequence     uint64              `cbor:"111,keyasint,omitempty"`
 	catalog.KeyHistory
 	Tags          segment.ID       `cbor:"120,keyasint,omitzero"`
 	TagsChangedAt catalog.Position `cbor:"121,keyasint,omitempty"`
@@ -85,12 +88,12 @@ func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 &&
-		r.Lock == (objectlock.Lock{}) {
+		r.LockSequence == 0 {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
-		r.HasManifest, r.Hint, r.Lock, r.History, r.Tags, r.TagsChangedAt,
+		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt,
 	}), nil
 }
 
@@ -105,6 +108,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
 	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
-	r.Lock = stored.Lock
+	r.Lock, r.LockSequence = stored.Lock, stored.LockSequence
 	return err
 }

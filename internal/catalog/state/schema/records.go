@@ -90,6 +90,8 @@ type BucketRecord struct {
 	DestroyedUntil catalog.Timestamp `cbor:"28,keyasint,omitempty"`
 	// MaxDeletedVersionTime is the latest ModifiedAt of a current version that was deleted without being kept. It starts with format 4.
 	MaxDeletedVersionTime catalog.Timestamp `cbor:"29,keyasint,omitempty"`
+	// LockSequence is that of the last entry of the lock log for the default retention, or 0.
+	LockSequence uint64 `cbor:"112,keyasint,omitempty"`
 	// PredecessorDeletedAt is the position at which the last bucket of this name was deleted, or 0.
 	PredecessorDeletedAt catalog.Position `cbor:"40,keyasint,omitempty"`
 	Changes              ChangeLogBounds  `cbor:"120,keyasint,omitzero"`
@@ -147,6 +149,8 @@ type Task struct {
 	Bucket string      `cbor:"5,keyasint,omitempty"`
 	Key    string      `cbor:"6,keyasint,omitempty"`
 	Expiry *ExpiryTask `cbor:"7,keyasint,omitempty"`
+	// LockSequence is the replaced entry of the lock log to delete.
+	LockSequence uint64 `cbor:"110,keyasint,omitempty"`
 	// Grant is the grant to forget.
 	Grant *grant.Revocation `cbor:"90,keyasint,omitempty"`
 	Trim  *ChangeTrimTask   `cbor:"120,keyasint,omitempty"`

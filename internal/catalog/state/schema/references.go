@@ -21,6 +21,8 @@ type ReferenceRecord struct {
 	IsEnded bool
 	// IsMoved is set once a move has given the version's contents another key. Unless it is purged, its head then lives as long as the sources.
 	IsMoved bool
+	// IsOriginal marks the one version that is no copy.
+	IsOriginal bool
 }
 
 func MakeReferencePrefix(lastSource segment.ID) []byte {

@@ -1,0 +1,129 @@
+package state
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
+	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
+)
+
+// copiedLockLog is a keeper's copy, by sequence.
+type copiedLockLog map[uint64][]byte
+
+func (h *harness) copyLockLog(copied copiedLockLog) {
+	for key, record := range queries.ScanRecords[[]byte](h.View, schema.MakeKey(schema.TableLockLog), schema.MakeKey(schema.TableLockLog+1)) {
+		copied[schema.GetLastNumber(key)] = *record
+	}
+}
+
+// mergeLocks ends the survey of a restored state with the entries of copied that it lacks.
+func (h *harness) mergeLocks(copied copiedLockLog) {
+	after := h.GetLockLogState().MergedSequence
+	survey := &commands.LockSurvey{LogRange: objectlock.LogRange{After: after, Through: after}, RestoreEpoch: h.getMap().RestoreEpoch, IsComplete: true}
+	for _, sequence := range slices.Sorted(maps.Keys(copied)) {
+		if sequence > after {
+			var record schema.LockRecord
+			require.NoError(h, codec.Unmarshal(copied[sequence], &record))
+			survey.Records, survey.Through = append(survey.Records, record), sequence
+		}
+	}
+	survey.SkippedSequence = survey.Through + 1
+	h.applyCommand(&commands.Command{MergeLocks: survey})
+}
+
+// restoreLog replaces the state by that after the commands of backup, and starts its restore.
+func (h *harness) restoreLog(backup [][]byte) {
+	require.NoError(h, h.Err)
+	h.replica, h.log = newReplica(h.TB), slices.Clone(backup)
+	h.View = &queries.View{Reader: h.database}
+	h.applyBatch(backup...)
+	h.startRestore()
+}
+
+func (h *harness) releaseLostShares() {
+	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: new(catalog.Empty)})
+	for _, placement := range h.getMap().Placements {
+		var locations []commands.SegmentLocation
+		for _, entry := range h.ListUnconfirmedSegments(placement.ID, 0) {
+			locations = append(locations, commands.SegmentLocation{Sequence: entry.Sequence, IsConfirmed: true})
+		}
+		h.updateLocations(placement, h.GetPlacementTotals(placement.ID).LastSequence, locations...)
+	}
+}
+
+// The backups end at any command, so some have the unfinished upload of a locked version. Later ones are from any earlier history.
+func TestNoRestoreLosesALockedVersion(t *testing.T) {
+	for seed := range uint64(4) {
+		m := &lockModel{newLockHarness(t), rand.New(rand.NewPCG(seed, 1)), map[catalog.Tag]*lockedVersion{}}
+		m.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: &objectlock.DefaultRetention{Mode: objectlock.Compliance, DayCount: 2}})
+		copied, checkedCount := copiedLockLog{}, 0
+		var backups [][][]byte
+		for range 5 {
+			firstIndex := len(m.log)
+			for range 50 {
+				m.runStep()
+				m.copyLockLog(copied)
+			}
+			backups = append(backups, m.log[:firstIndex+m.random.IntN(len(m.log)-firstIndex)])
+			m.restoreLog(backups[m.random.IntN(len(backups))])
+			m.mergeLocks(copied)
+			m.copyLockLog(copied)
+			m.releaseLostShares()
+			m.advanceTimes(testUploadExpiry)
+			m.advanceTimes(testRetention)
+			checkedCount += m.requireLockedVersions()
+		}
+		require.Greater(t, checkedCount, 10)
+		m.requireCompletePurge()
+		m.advanceTimes(lockTestDay)
+		require.Equal(t, 1, m.countRecords(schema.TableLockLog), "only the bucket's setting")
+		require.NoError(t, m.Err)
+	}
+}
+
+func TestRestoredVersionTakesItsSourcesFromTheUnfinishedUpload(t *testing.T) {
+	for _, lockedKey := range []string{"original", "copy"} {
+		h := newLockHarness(t)
+		upload := h.createUpload("original")
+		extent := h.newExtent(upload)
+		first := extent.appendPart(1, 10)
+		h.requireCode(errcode.OK, extent.makeExtension(first))
+		backup := h.log
+		second := extent.appendPart(2, 10)
+		h.requireCode(errcode.OK, extent.makeExtension(second))
+		h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &first}, catalog.Part{Appended: &second}))
+		h.requireCode(errcode.OK, h.makeCopy("original", "copy", false))
+		h.lockKey(lockedKey, 9*lockTestDay)
+		copied := copiedLockLog{}
+		h.copyLockLog(copied)
+
+		h.restoreLog(backup)
+		for _, mutation := range []catalog.Mutation{
+			{AbortUpload: &upload}, makePurge("", true), makeCommit("key", h.newSegment(1)),
+			{AcceptLostCommits: new(catalog.Empty)}, {ReleaseLostShares: new(catalog.Empty)},
+		} {
+			require.True(t, h.requireCode(errcode.Unavailable, mutation).IsProvisional)
+		}
+		h.mergeLocks(copied)
+		h.releaseLostShares()
+		h.requireCode(errcode.UploadNotFound, catalog.Mutation{AbortUpload: &upload})
+		h.advanceTimes(lockTestDay)
+		require.Equal(t, extent.RowCount, h.FindSegment(extent.id).GetRowCount())
+		if lockedKey == "copy" {
+			require.Equal(t, []string{"copy"}, h.purgeKey("original"))
+		}
+		h.purgeLockedKey(lockedKey)
+		h.advanceTimes(9 * lockTestDay)
+		h.requireNoSegments()
+	}
+}

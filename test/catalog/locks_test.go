@@ -1,0 +1,139 @@
+package catalog_test
+
+import (
+	"bytes"
+	"path"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/service/locks"
+	"github.com/tinmoor/coset/internal/cli/base"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
+)
+
+const lockDate = "2100-01-01"
+
+func (f *fixture) lockKeys(keys ...string) {
+	for _, key := range keys {
+		f.runCommand(0, "retention", "set", bucket+"/"+key, "--until", lockDate)
+	}
+}
+
+func (f *fixture) requireLocked(bucket, key string) {
+	f.Helper()
+	info, err := f.client.Stat(f.Context(), bucket, key)
+	require.NoError(f, err)
+	require.Contains(f, f.runCommand(base.ExitPermission, "rm", bucket+"/"+key, "--version", info.Version.String()), "is locked")
+}
+
+func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
+	runWithFixture(t, 6, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
+		reader := clienttest.OpenOnLab(t, f.NewLab(clustertest.LabOptions{Name: "lab", Grants: bucket + ":read"}), coset.Options{})
+		f.putObjects("old", "withdrawn")
+		upload, err := f.client.CreateUpload(f.Context(), bucket, "parts", nil)
+		require.NoError(t, err)
+		var parts []coset.PartInfo
+		putPart := func() {
+			contents := makeContents()
+			part, err := f.client.PutPart(f.Context(), upload, len(parts)+1, bytes.NewReader(contents), coset.PartOptions{})
+			require.NoError(t, err)
+			parts, f.contents["parts"] = append(parts, part), append(f.contents["parts"], contents...)
+		}
+		putPart()
+		file := f.writeBackup()
+
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		putPart()
+		_, err = f.client.CompleteUpload(f.Context(), upload, parts, coset.CompleteOptions{})
+		require.NoError(t, err)
+		f.putObjects("new", "original")
+		f.runCommand(0, "mv", bucket+"/original", bucket+"/copy")
+		f.contents["copy"] = f.contents["original"]
+		delete(f.contents, "original")
+		lockedKeys := []string{"old", "withdrawn", "parts", "new", "copy"}
+		f.lockKeys(lockedKeys...)
+		f.runCommand(base.ExitPermission, "rm", "--purge", bucket+"/withdrawn")
+		require.NoError(t, f.client.CreateBucket(f.Context(), "archive", coset.BucketOptions{HasLocks: true}))
+		f.runCommand(0, "bucket", "retention", "archive", "--days", "7")
+		f.runCommand(0, "put", "-", "archive/key")
+		f.runCommand(0, "admin", "drain", "g00")
+
+		for _, laterKey := range []string{"after-first-restore", "after-second-restore"} {
+			f.restoreBackup(file, "g00") // The drain has left it only its copies of the lock log.
+			f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+			f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+			f.runCommand(0, "admin", "list-unreadable")
+			time.Sleep(3 * time.Second) // Several sweeps erase what the catalog does not know.
+			f.requireContents()
+			for _, key := range lockedKeys {
+				f.requireLocked(bucket, key)
+			}
+			f.requireLocked("archive", "key")
+			require.Equal(t, "compliance:7d\n", f.runCommand(0, "bucket", "retention", "archive"))
+			_, err = clienttest.ReadData(f.Context(), reader, "withdrawn")
+			require.ErrorIs(t, err, coset.ErrPermission)
+
+			lockedKeys = append(lockedKeys, laterKey)
+			f.putObjects(laterKey)
+			f.lockKeys(laterKey)
+		}
+	})
+}
+
+func TestLockIsAcknowledgedOnlyWithEnoughCopies(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.putObjects("key")
+		f.Kill("g00", "g01")
+		f.WaitForLeader()
+		require.Contains(t, f.runCommand(base.ExitRefused, "legal-hold", "on", bucket+"/key", "--timeout", "20s"), "two thirds of the servers")
+		f.Start("g00")
+		f.runCommand(0, "legal-hold", "on", bucket+"/key")
+
+		f.Wipe("g01")
+		f.Start("g01")
+		f.waitUntil("a keeper with a new disk has the log", func() bool {
+			_, err := f.GetDisk(topology.ServerID{Group: 1, Slot: 14}).GetFiles().Stat(path.Join(clustertest.DataDirectory, locks.LogFileName))
+			return err == nil
+		})
+	})
+}
+
+func TestWrongClockOfTheLeaderEndsNoLock(t *testing.T) {
+	const clockError = 20 * 365 * 24 * time.Hour
+	t.Parallel()
+	var wrongServer atomic.Pointer[topology.ServerID]
+	options := clustertest.Options{ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
+		options.GetClockError = func() time.Duration {
+			if wrong := wrongServer.Load(); wrong != nil && *wrong == id {
+				return clockError
+			}
+			return 0
+		}
+	}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		f := &fixture{t, cluster, clienttest.OpenOnLab(t, cluster.Administrator, coset.Options{}), map[string][]byte{}}
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.runCommand(0, "bucket", "retention", bucket, "--days", "1")
+		f.putObjects("locked", "withdrawn")
+		f.runCommand(base.ExitPermission, "rm", "--purge", bucket+"/withdrawn")
+
+		wrongServer.Store(new(f.WaitForLeader()))
+		time.Sleep(15 * time.Second) // The leader samples the clocks again.
+		f.putObjects("later")
+		f.requireContents()
+		f.requireLocked(bucket, "locked")
+		info, err := f.client.Stat(f.Context(), bucket, "later")
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(clockError), info.ModifiedAt, time.Minute, "the leader has the wrong clock")
+		require.WithinDuration(t, time.Now().Add(24*time.Hour), info.Lock.Until, time.Minute)
+	})
+}
