@@ -289,6 +289,7 @@
 ## `tests`
 
 - [`make audit` failed on one mutant for the wrong reason](tests/audit-stops-before-its-scan.md)
+- [The fault campaign probed segments with other segments' lengths](tests/campaign-probes-wrong-lengths.md)
 - [Three tests that were listed as flaky](tests/flaky-tests.md)
 - [A test of a lying follower panicked in its setup](tests/lying-follower-test-starts-early.md)
 - [The simulated operator recovered the catalog with too few servers](tests/simulated-operator-recovers-with-too-few.md)

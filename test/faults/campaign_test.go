@@ -109,17 +109,17 @@ func (c *campaign) waitBeforeDataLoss() {
 	c.logEvent("wait for full redundancy")
 	existing := map[segment.ID]bool{}
 	c.waitUntil("the segments are listed", func(ctx context.Context) error {
-		return c.visitSegments(ctx, func(_ *topology.Placement, request *shareapi.ProbeRequest) error {
-			for _, id := range request.Segments {
-				existing[id] = true
+		return c.visitSegments(ctx, func(_ *topology.Placement, entries []catalog.IndexEntry) error {
+			for _, entry := range entries {
+				existing[entry.ID] = true
 			}
 			return nil
 		})
 	})
 	c.waitUntil("the segments have all their shares", func(ctx context.Context) error {
-		err := c.visitSegments(ctx, func(placement *topology.Placement, request *shareapi.ProbeRequest) error {
-			request.Segments = slices.DeleteFunc(request.Segments, func(id segment.ID) bool { return !existing[id] })
-			return c.probeSegments(ctx, placement, request)
+		err := c.visitSegments(ctx, func(placement *topology.Placement, entries []catalog.IndexEntry) error {
+			entries = slices.DeleteFunc(entries, func(entry catalog.IndexEntry) bool { return !existing[entry.ID] })
+			return c.probeSegments(ctx, placement, survey.NewRequest(0, survey.ListPointers(entries)))
 		})
 		if err != nil {
 			time.Sleep(500 * time.Millisecond)
@@ -198,8 +198,8 @@ func (c *campaign) finish() {
 // verifyAllShares makes every server check every live share. A damaged share fails the test at once, because
 // scrubbing should have found it; a missing one is retried, because placements may still be rebalanced.
 func (c *campaign) verifyAllShares(ctx context.Context) error {
-	return c.visitSegments(ctx, func(placement *topology.Placement, request *shareapi.ProbeRequest) error {
-		damageCount := c.countDamage(ctx)
+	return c.visitSegments(ctx, func(placement *topology.Placement, entries []catalog.IndexEntry) error {
+		damageCount, request := c.countDamage(ctx), survey.NewRequest(0, survey.ListPointers(entries))
 		request.Verify = true
 		err := c.probeSegments(ctx, placement, request)
 		require.Equal(c.test, damageCount, c.countDamage(ctx), "verification found damage that scrubbing had missed")
@@ -207,13 +207,13 @@ func (c *campaign) verifyAllShares(ctx context.Context) error {
 	})
 }
 
-// visitSegments passes each page of each placement's index to visit, as a probe request.
-func (c *campaign) visitSegments(ctx context.Context, visit func(*topology.Placement, *shareapi.ProbeRequest) error) error {
+// visitSegments passes each page of each placement's index to visit.
+func (c *campaign) visitSegments(ctx context.Context, visit func(*topology.Placement, []catalog.IndexEntry) error) error {
 	status, err := c.session.Catalog.GetStatus(ctx)
 	for index := 0; err == nil && index < len(status.Map.Placements); index++ {
 		placement := &status.Map.Placements[index]
-		err = health.VisitIndexPages(ctx, c.session, placement.ID, func(_ []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
-			return visit(placement, request)
+		err = health.VisitIndexPages(ctx, c.session, placement.ID, func(entries []catalog.IndexEntry, _ *shareapi.ProbeRequest) error {
+			return visit(placement, entries)
 		})
 	}
 	return err
