@@ -94,6 +94,8 @@ func (s *socket) setMark(isMarked bool, codePoint int) {
 	}
 	if tcpConn := findTCPConn(s.Conn); tcpConn != nil {
 		rawtcp.SetDSCP(tcpConn, codePoint)
+	} else if marker, isMarker := s.Conn.(rawtcp.Marker); isMarker {
+		marker.SetDSCP(codePoint)
 	}
 }
 

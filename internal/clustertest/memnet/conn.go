@@ -33,6 +33,13 @@ func newConn(endpoint *Endpoint, local, remote address, input, output *pipe) *co
 func (c *conn) LocalAddr() net.Addr  { return c.local }
 func (c *conn) RemoteAddr() net.Addr { return c.remote }
 
+// SetDSCP implements rawtcp.Marker.
+func (c *conn) SetDSCP(codePoint int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.output.route.isMarked = codePoint != 0
+}
+
 func (c *conn) Read(destination []byte) (int, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

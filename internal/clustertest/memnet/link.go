@@ -27,20 +27,23 @@ type Link struct {
 	Delay time.Duration
 	// QueueDelay is the capacity of the queue, as the time that the link needs to send it.
 	QueueDelay time.Duration
+	// HasPriorityQueue lets packets pass those that have a DSCP. Their time is taken from the marked packets that follow.
+	HasPriorityQueue bool
 }
 
 // linkQueue is one direction of a Link.
 type linkQueue struct {
 	Link
-	// idleTime is when the last queued packet will have been sent.
-	idleTime  time.Time
-	byteCount int64
+	// idleTime is when the last queued packet will have been sent, and unmarkedIdleTime the last one without a DSCP.
+	idleTime, unmarkedIdleTime time.Time
+	byteCount                  int64
 }
 
 // route is the path of one direction of a connection.
 type route struct {
 	baseDelay time.Duration
-	links     [3]*linkQueue
+	links     []*linkQueue
+	isMarked  bool
 }
 
 func (r *route) getPacketSize() int {
@@ -61,9 +64,15 @@ func (r *route) enqueuePacket(now time.Time, size int) (arrivalTime, admissionTi
 		link.byteCount += int64(size)
 		delay += link.Delay
 		if link.BitsPerSecond > 0 {
-			link.idleTime = getLater(link.idleTime, now).Add(time.Duration(int64(size) * 8 * int64(time.Second) / link.BitsPerSecond))
-			departureTime = getLater(departureTime, link.idleTime)
-			admissionTime = getLater(admissionTime, link.idleTime.Add(-cmp.Or(link.QueueDelay, DefaultQueueDelay)))
+			duration := time.Duration(int64(size) * 8 * int64(time.Second) / link.BitsPerSecond)
+			link.idleTime = getLater(link.idleTime, now).Add(duration)
+			sentTime := link.idleTime
+			if link.HasPriorityQueue && !r.isMarked {
+				link.unmarkedIdleTime = getLater(link.unmarkedIdleTime, now).Add(duration)
+				sentTime = link.unmarkedIdleTime
+			}
+			departureTime = getLater(departureTime, sentTime)
+			admissionTime = getLater(admissionTime, sentTime.Add(-cmp.Or(link.QueueDelay, DefaultQueueDelay)))
 		}
 	}
 	return departureTime.Add(delay), admissionTime

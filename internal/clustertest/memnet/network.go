@@ -6,6 +6,7 @@ package memnet
 
 import (
 	"cmp"
+	"math"
 	"sync"
 	"time"
 )
@@ -15,6 +16,9 @@ const (
 	DefaultLocalDelay = 100 * time.Microsecond
 	DefaultZoneDelay  = 500 * time.Microsecond
 )
+
+// AllZones is the other end of a zone's uplink, which its traffic with all other zones shares.
+const AllZones = math.MaxInt
 
 // Options describe a Network. All delays are one-way.
 type Options struct {
@@ -111,9 +115,9 @@ func (n *Network) resumePipesLocked() {
 
 // getRouteLocked returns the path from sender to receiver.
 func (n *Network) getRouteLocked(sender, receiver *Host) route {
-	baseDelay := n.options.ZoneDelay
+	links := []*linkQueue{&sender.uplink, n.getZoneLinkLocked(sender.Zone, receiver.Zone), &receiver.downlink}
 	if sender.Zone == receiver.Zone {
-		baseDelay = n.options.LocalDelay
+		return route{baseDelay: n.options.LocalDelay, links: links}
 	}
-	return route{baseDelay, [...]*linkQueue{&sender.uplink, n.getZoneLinkLocked(sender.Zone, receiver.Zone), &receiver.downlink}}
+	return route{baseDelay: n.options.ZoneDelay, links: append(links, n.getZoneLinkLocked(sender.Zone, AllZones), n.getZoneLinkLocked(AllZones, receiver.Zone))}
 }

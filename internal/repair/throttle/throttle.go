@@ -46,6 +46,8 @@ type Options struct {
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
+	// LinkWindowBytes, if not zero, is a fixed window for the link to each zone.
+	LinkWindowBytes int
 }
 
 // Throttle admits one server's background work, and arbitrates for other servers.
@@ -85,6 +87,9 @@ func New(ctx context.Context, options Options) *Throttle {
 	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
 	for id := range resourceID(config.Shape.ZoneCount) {
 		t.queues[id] = &resourceQueue{policy: newLinkPolicy()}
+		if options.LinkWindowBytes > 0 {
+			t.queues[id].policy = &fixedWindowPolicy{windowBytes: options.LinkWindowBytes}
+		}
 		t.requesters[id] = t.newRequester(id, zoneSelector)
 	}
 	t.registerHandlers(options.Server)

@@ -10,6 +10,9 @@ import (
 // MaxDSCP is the highest differentiated services code point.
 const MaxDSCP = 63
 
+// Marker is a simulated connection that has a DSCP.
+type Marker interface{ SetDSCP(codePoint int) }
+
 // SetDSCP marks the packets that connection sends from now on. A failure only leaves them unmarked, so it is ignored.
 func SetDSCP(connection *net.TCPConn, codePoint int) {
 	// The lowest 2 bits of the field belong to explicit congestion notification.

@@ -221,7 +221,8 @@ func TestRebuild(t *testing.T) {
 			b := &testbed{}
 			clustertest.Run(t, clustertest.Options{
 				GroupCount: *groupCount, ConfigureCluster: repairtest.SelectSmallCode, Logger: slog.New(slog.DiscardHandler),
-				ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
+				ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
+					settings.RepairLinkWindow = config.ByteSize(*linkWindowBytes)
 					disk := harddisk.NewDisk(diskParameters)
 					b.disks.Store(id, disk)
 					if id == target {
