@@ -74,9 +74,9 @@ func (q *digestQuery) requestShortfall(expected, candidates mrlrc.ShareSet) {
 		return
 	}
 	candidates = candidates.Subtract(expected).Subtract(q.requested)
-	suspects, down, _ := s.downloader.classifyServers(q.servers)
-	unhealthy := suspects.Union(down).Union(s.getAvoidedShares())
-	order := appendPreference(expected.ListIndexes(), s.code, s.downloader.zone, candidates.Subtract(unhealthy), unhealthy, down)
+	classes := s.downloader.classifyServers(q.servers)
+	classes.suspects = classes.suspects.Union(s.getAvoidedShares())
+	order := appendPreference(expected.ListIndexes(), s.code, s.downloader.zone, candidates.Subtract(classes.getUnhealthy()), classes)
 	selected := shape.SelectIndependent(order, s.code.GetDimension()+toleratedLiarCount)
 	if q.countToleratedLiars(selected) == toleratedLiarCount {
 		candidates = candidates.Intersect(selected)

@@ -86,7 +86,7 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 	if len(f.calls) != len(servers) {
 		f.calls, f.bodies = make([]transport.Call, len(servers)), make([][]byte, len(servers))
 	}
-	f.suspects, f.down, f.unconnected = s.downloader.classifyServers(servers)
+	f.serverClasses = s.downloader.classifyServers(servers)
 	f.suspects = f.suspects.Union(s.getAvoidedShares())
 	if !s.record.Descriptor.IsSigned {
 		f.digestSources = newDigestQuery(s, servers, ranges, f.choice.requested)
@@ -277,11 +277,10 @@ func (f *fetch) finish() {
 	f.isFinished = true
 	f.timer.Stop()
 	f.refused = f.refused.Subtract(f.received)
-	faulty, isComplete := f.refused.Union(f.late.Intersect(f.getPending()).Subtract(f.down)), f.hasRank(f.received)
+	late, isComplete := f.late.Intersect(f.getPending()).Subtract(f.down), f.hasRank(f.received)
 	if f.isOverloaded() {
 		// An overload of the cluster is no fault of a server.
-		f.refused = f.refused.Subtract(f.overloaded)
-		faulty = f.refused
+		f.refused, late = f.refused.Subtract(f.overloaded), mrlrc.ShareSet{}
 	}
 	f.mutex.Unlock()
 	if isComplete && f.hasSlot {
@@ -292,7 +291,7 @@ func (f *fetch) finish() {
 	}
 	// Only a complete fetch shows that the segment exists and that the client's link works.
 	if isComplete {
-		f.downloader.Health.RecordRead(f.servers, f.received.Subtract(f.late), faulty)
+		f.downloader.Health.RecordRead(f.servers, f.received.Subtract(f.late), late, f.refused)
 	}
 }
 

@@ -24,10 +24,9 @@ type fetchPlan struct {
 	// isExhaustive requests every share, and waits beyond rank k until the fetch is overdue.
 	isExhaustive bool
 	// usesSpares requests spare shares with the first ones.
-	usesSpares     bool
-	suspects, down mrlrc.ShareSet
-	// unconnected holds the shares whose server had no connection at the start.
-	unconnected mrlrc.ShareSet
+	usesSpares bool
+	// serverClasses is from the start of the fetch.
+	serverClasses
 
 	requested, received, failed mrlrc.ShareSet
 	// retryable holds the failed shares that another request may get.
@@ -93,25 +92,31 @@ func (p *fetchPlan) selectRequests() mrlrc.ShareSet {
 	if !p.isExhaustive && p.hedgeCount < exhaustiveHedgeCount {
 		expected := p.received.Union(p.getPending().Subtract(p.late))
 		order := slices.AppendSeq(make([]int, 0, shape.GetShareCount()), expected.All())
-		order = appendPreference(order, p.code, p.zone, additions, p.suspects.Union(p.late).Union(p.failed), p.down)
+		classes := serverClasses{slow: p.slow.Union(p.late), suspects: p.suspects.Union(p.failed), down: p.down}
+		order = appendPreference(order, p.code, p.zone, additions, classes)
+		candidates := additions
 		additions = shape.SelectIndependent(order, p.code.GetDimension()).Subtract(expected)
-		if p.usesSpares && p.requested.IsEmpty() {
-			additions = additions.Union(p.selectWithSpares(order))
+		replacesFailures := !p.failed.IsEmpty() && !additions.IsEmpty() && p.overloaded.IsEmpty()
+		if replacesFailures && !additions.Intersect(p.suspects).IsEmpty() {
+			// Suspects refuse as a rule, and each one in turn would cost a round trip.
+			additions = additions.Union(candidates.Subtract(p.down))
+		} else if p.usesSpares && (p.requested.IsEmpty() || replacesFailures) {
+			additions = additions.Union(p.selectWithSpares(order, classes).Intersect(candidates))
 		}
 	}
 	p.requested = p.requested.Union(additions)
 	return additions
 }
 
-// selectWithSpares returns the first healthy shares of order that have spareRank more than rank k. While a group is down
-// there are no such shares. It then returns all healthy ones, because the last share of a group can replace any other of it.
-func (p *fetchPlan) selectWithSpares(order []int) mrlrc.ShareSet {
+// selectWithSpares returns the first healthy shares of order that have spareRank more than rank k. While a group is down there are
+// no such shares. It then returns all of the other groups that may answer, because the last share of a group can replace any other of it.
+func (p *fetchPlan) selectWithSpares(order []int, classes serverClasses) mrlrc.ShareSet {
 	shape, rank := p.code.GetShape(), p.code.GetDimension()+spareRank
-	healthy := shape.GetAllShares().Subtract(p.suspects).Subtract(p.down)
+	healthy := shape.GetAllShares().Subtract(classes.getUnhealthy())
 	if selected := shape.SelectIndependent(order, rank).Intersect(healthy); selected.Count() == rank {
 		return selected
 	}
-	return healthy
+	return healthy.Union(classes.slow.Subtract(classes.suspects).Subtract(classes.down).Subtract(classes.findFailedGroups(shape)))
 }
 
 // selectHedges is selectRequests for a fetch that is overdue. It stops counting on the outstanding shares, unless they

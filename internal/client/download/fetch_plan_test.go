@@ -23,10 +23,38 @@ func TestFetchDoesNotWaitForEachPausedServer(t *testing.T) {
 	code, err := mrlrc.GetCode(defaultShape, 54, 12)
 	require.NoError(t, err)
 	paused := defaultShape.GetZoneShares(0).Union(mrlrc.NewShareSet(15, 16))
-	plan := fetchPlan{code: code, suspects: paused.Union(mrlrc.NewShareSet(30, 31, 45, 46, 60, 61, 62))}
+	plan := fetchPlan{code: code, serverClasses: serverClasses{slow: paused.Union(mrlrc.NewShareSet(30, 31, 45, 46, 60, 61, 62))}}
 	plan.received = plan.selectRequests().Subtract(paused)
 	for roundCount := 1; !plan.isComplete(false); roundCount++ {
 		require.LessOrEqual(t, roundCount, 3)
 		plan.received = plan.received.Union(plan.selectHedges().Subtract(paused))
+	}
+}
+
+// countRoundTrips runs plan against servers of which those in empty refuse.
+func countRoundTrips(plan *fetchPlan, empty mrlrc.ShareSet) (roundTripCount int) {
+	for ; !plan.isComplete(false) && roundTripCount < defaultShape.GetShareCount(); roundTripCount++ {
+		additions := plan.selectRequests()
+		plan.received, plan.failed = plan.received.Union(additions.Subtract(empty)), plan.failed.Union(additions.Intersect(empty))
+	}
+	return roundTripCount
+}
+
+func TestFetchDoesNotAskEachEmptyServerInTurn(t *testing.T) {
+	code, err := mrlrc.GetCode(defaultShape, 54, 12)
+	require.NoError(t, err)
+	empty, others := defaultShape.GetZoneShares(0).Union(mrlrc.NewShareSet(24, 51)), mrlrc.NewShareSet(30, 31, 45, 46, 60, 61, 62)
+	for name, test := range map[string]struct {
+		classes  serverClasses
+		expected int
+	}{
+		"the loss is new":            {serverClasses{}, 2},
+		"others have been slow":      {serverClasses{suspects: empty, slow: others}, 1},
+		"others have refused before": {serverClasses{suspects: empty.Union(others)}, 2},
+	} {
+		for zone := range defaultShape.ZoneCount {
+			plan := &fetchPlan{code: code, zone: zone, usesSpares: true, serverClasses: test.classes}
+			require.LessOrEqual(t, countRoundTrips(plan, empty), test.expected, "%s, reader in zone %d", name, zone)
+		}
 	}
 }

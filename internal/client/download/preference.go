@@ -18,22 +18,32 @@ const (
 	suspectLatencyFactor = 4
 )
 
-// classifyServers returns the share indexes that a read should avoid, those that are probably down, and those that need a dial.
-func (d *Downloader) classifyServers(servers []topology.ServerID) (suspects, down, unconnected mrlrc.ShareSet) {
+// serverClasses holds what a client knows about the servers of a placement, by share index.
+type serverClasses struct {
+	// A read avoids the servers that have only been slow, then the suspects, which have refused or lied, and most of all those that are probably down.
+	slow, suspects, down mrlrc.ShareSet
+	// unconnected holds the servers that need a dial.
+	unconnected mrlrc.ShareSet
+}
+
+func (d *Downloader) classifyServers(servers []topology.ServerID) (classes serverClasses) {
 	now, clusterMap, lateDelay := wait.GetMonotonicTime(), d.catalog.GetCachedMap(), d.Window.GetEstimate().GetLateDelay()
 	for index, server := range servers {
 		load := d.GetLoad(server)
 		if !load.IsConnected {
-			unconnected.Add(index)
+			classes.unconnected.Add(index)
 		}
+		isAvoided, isForDelay := d.Health.GetReadPenalty(server, now)
 		switch {
 		case transfer.IsUnresponsive(load, transfer.FrozenTimeout+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
-			down.Add(index)
-		case load.UnresponsiveDuration > getSuspectDelay(load, lateDelay) || d.Health.IsAvoided(server, transfer.ReadOperation, now):
-			suspects.Add(index)
+			classes.down.Add(index)
+		case isAvoided && !isForDelay:
+			classes.suspects.Add(index)
+		case isAvoided || load.UnresponsiveDuration > getSuspectDelay(load, lateDelay):
+			classes.slow.Add(index)
 		}
 	}
-	return suspects, down, unconnected
+	return classes
 }
 
 func getSuspectDelay(load transport.Load, lateDelay time.Duration) time.Duration {
@@ -54,25 +64,34 @@ func (d *Downloader) findUnreachable(servers []topology.ServerID, shares mrlrc.S
 	return unreachable
 }
 
-// appendPreference appends the candidates in the order in which a read should request them: the
-// client's own zone, then the shares that decode most cheaply, then the other healthy ones, then
-// the rest of a group of which much has failed, then suspects, and last the servers that are down.
-func appendPreference(order []int, code *mrlrc.Code, zone int, candidates, suspects, down mrlrc.ShareSet) []int {
-	shape := code.GetShape()
-	unhealthy := suspects.Union(down)
-	healthy := shape.GetAllShares().Subtract(unhealthy)
-	trusted := healthy
-	var nearby mrlrc.ShareSet
-	for otherZone := range shape.ZoneCount {
-		members := shape.GetZoneShares(otherZone)
-		if 2*members.Intersect(unhealthy).Count() > shape.GroupSize {
-			trusted = trusted.Subtract(members)
-		} else if otherZone == zone {
-			nearby = members.Intersect(healthy)
+func (c *serverClasses) getUnhealthy() mrlrc.ShareSet { return c.slow.Union(c.suspects).Union(c.down) }
+
+// findFailedGroups returns the shares of the groups of which most servers are unhealthy.
+func (c *serverClasses) findFailedGroups(shape mrlrc.Shape) (shares mrlrc.ShareSet) {
+	for zone := range shape.ZoneCount {
+		if members := shape.GetZoneShares(zone); 2*members.Intersect(c.getUnhealthy()).Count() > shape.GroupSize {
+			shares = shares.Union(members)
 		}
 	}
-	cheapest := trusted.Intersect(code.GetInformationSet())
-	for _, tier := range [...]mrlrc.ShareSet{nearby, cheapest, trusted, healthy, suspects.Subtract(down), down} {
+	return shares
+}
+
+// appendPreference appends the candidates in the order in which a read should request them: the
+// client's own zone, then the shares that decode most cheaply, then the other healthy ones, and then
+// the unhealthy ones by their class. Within a class, a group of which much has failed comes last.
+func appendPreference(order []int, code *mrlrc.Code, zone int, candidates mrlrc.ShareSet, classes serverClasses) []int {
+	shape := code.GetShape()
+	healthy, failedGroups := shape.GetAllShares().Subtract(classes.getUnhealthy()), classes.findFailedGroups(shape)
+	trusted := healthy.Subtract(failedGroups)
+	var nearby mrlrc.ShareSet
+	if zone >= 0 && zone < shape.ZoneCount {
+		nearby = trusted.Intersect(shape.GetZoneShares(zone))
+	}
+	cheapest, suspects := trusted.Intersect(code.GetInformationSet()), classes.suspects.Subtract(classes.down)
+	slow := classes.slow.Subtract(suspects).Subtract(classes.down)
+	for _, tier := range [...]mrlrc.ShareSet{
+		nearby, cheapest, trusted, slow.Subtract(failedGroups), healthy, slow, suspects.Subtract(failedGroups), suspects, classes.down,
+	} {
 		order = slices.AppendSeq(order, tier.Intersect(candidates).All())
 		candidates = candidates.Subtract(tier)
 	}

@@ -14,7 +14,7 @@ func TestSharePreference(t *testing.T) {
 	code, err := mrlrc.GetCode(defaultShape, 54, 12)
 	require.NoError(t, err)
 	selectShares := func(zone int, suspects, down mrlrc.ShareSet) mrlrc.ShareSet {
-		order := appendPreference(nil, code, zone, defaultShape.GetAllShares(), suspects, down)
+		order := appendPreference(nil, code, zone, defaultShape.GetAllShares(), serverClasses{suspects: suspects, down: down})
 		require.ElementsMatch(t, defaultShape.GetAllShares().ListIndexes(), order)
 		return defaultShape.SelectIndependent(order, 54)
 	}

@@ -42,7 +42,11 @@ type penaltyKey struct {
 	operation Operation
 }
 
-type penalty struct{ endTime, duration time.Duration }
+type penalty struct {
+	endTime, duration time.Duration
+	// isForDelay means that the server has only been late.
+	isForDelay bool
+}
 
 func (p penalty) getExpiryTime() time.Duration { return p.endTime + penaltyFactor*p.duration }
 
@@ -56,8 +60,7 @@ func (h *HealthTable) findPenalty(key penaltyKey, now time.Duration) penalty {
 	return penalty{}
 }
 
-func (h *HealthTable) setPenalty(key penaltyKey, now, duration time.Duration) {
-	next := penalty{endTime: now + duration, duration: duration}
+func (h *HealthTable) setPenalty(key penaltyKey, next penalty) {
 	h.penalties.Store(key, next)
 	wait.RaiseMaximum(&h.expiryTime, int64(next.getExpiryTime()))
 }
@@ -67,21 +70,34 @@ func (h *HealthTable) IsAvoided(server topology.ServerID, operation Operation, n
 	return now < h.findPenalty(penaltyKey{server, operation}, now).endTime
 }
 
+// GetReadPenalty is IsAvoided for reads that also reports whether server has only been late, and so still has its shares.
+func (h *HealthTable) GetReadPenalty(server topology.ServerID, now time.Duration) (isAvoided, isForDelay bool) {
+	last := h.findPenalty(penaltyKey{server, ReadOperation}, now)
+	return now < last.endTime, last.isForDelay
+}
+
 // RecordFault starts the next penalty of server, unless one is in force.
 func (h *HealthTable) RecordFault(server topology.ServerID, operation Operation) {
-	key, now := penaltyKey{server, operation}, wait.GetMonotonicTime()
+	h.startPenalty(penaltyKey{server, operation}, false)
+}
+
+func (h *HealthTable) startPenalty(key penaltyKey, isForDelay bool) {
+	now := wait.GetMonotonicTime()
 	if last := h.findPenalty(key, now); now >= last.endTime {
-		h.setPenalty(key, now, min(max(minPenalty, penaltyFactor*last.duration), maxPenalties[operation]))
+		duration := min(max(minPenalty, penaltyFactor*last.duration), maxPenalties[key.operation])
+		h.setPenalty(key, penalty{now + duration, duration, isForDelay})
+	} else if last.isForDelay && !isForDelay {
+		h.setPenalty(key, penalty{endTime: last.endTime, duration: last.duration})
 	}
 }
 
 // RecordSevereFault starts the longest penalty, after a wrong share or a write that server has held up.
 func (h *HealthTable) RecordSevereFault(server topology.ServerID, operation Operation) {
-	h.setPenalty(penaltyKey{server, operation}, wait.GetMonotonicTime(), maxPenalties[operation])
+	h.setPenalty(penaltyKey{server, operation}, penalty{endTime: wait.GetMonotonicTime() + maxPenalties[operation], duration: maxPenalties[operation]})
 }
 
 // RecordRead takes the result of a complete fetch from servers. A timely share makes its server's next penalty the shortest.
-func (h *HealthTable) RecordRead(servers []topology.ServerID, timely, faulty mrlrc.ShareSet) {
+func (h *HealthTable) RecordRead(servers []topology.ServerID, timely, late, refused mrlrc.ShareSet) {
 	now := wait.GetMonotonicTime()
 	for index := range timely.All() {
 		key := penaltyKey{servers[index], ReadOperation}
@@ -89,7 +105,7 @@ func (h *HealthTable) RecordRead(servers []topology.ServerID, timely, faulty mrl
 			h.penalties.CompareAndDelete(key, last)
 		}
 	}
-	for index := range faulty.All() {
-		h.RecordFault(servers[index], ReadOperation)
+	for index := range late.Union(refused).All() {
+		h.startPenalty(penaltyKey{servers[index], ReadOperation}, !refused.Has(index))
 	}
 }
