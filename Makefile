@@ -130,6 +130,7 @@ bench-links: build
 		for queue in 10ms 100ms; do for control in cubic bbr; do for load in 0.1 0.3; do \
 			run -link-queue $$queue -congestion-control $$control -link-load $$load || exit; \
 		done; done; done; \
+		run -link-load 0.3 -link-priority -scenarios zipf,unrepaired || exit; \
 		run -link-load 0.3 -scenarios doubling,idle-group || exit; \
 	done
 	$(HEADLINE) -groups 5 -files 4 -min-size 1GB -max-size 2GB -link-rate 1000

@@ -39,10 +39,9 @@ type Server struct {
 	// RepairNetworkRate and RepairDiskRate limit the bytes per second that repair sends, and reads or writes. Zero means no limit.
 	RepairNetworkRate ByteSize `toml:"repair_network_rate"`
 	RepairDiskRate    ByteSize `toml:"repair_disk_rate"`
-	// RepairLinkWindow, if not zero, fixes the unacknowledged bytes of repair from one zone to another.
-	RepairLinkWindow ByteSize `toml:"repair_link_window"`
-	// RepairDSCP marks the packets of connections that carry only repair, so that routers can serve clients first. It is off
-	// by default because a network may drop or starve a class that it does not expect; see journal/decisions/repair-throttle.md.
+	// RepairDSCP marks the packets of connections that carry only repair, and lets repair keep a longer queue on the links. If their routers
+	// serve that class last, a busy link rebuilds 1.6 times as fast and delays no read. It is off by default, because other routers
+	// would put clients behind that queue; see journal/decisions/priority-queue.md.
 	RepairDSCP int `toml:"repair_dscp"`
 
 	// Credentials, if not nil, replaces the credential files. In-process clusters set it.

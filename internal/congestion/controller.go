@@ -16,8 +16,10 @@ const (
 	roundSampleCount = 5
 	minSampleCount   = 2
 	maxRoundDuration = 100 * time.Millisecond
-	// One round multiplies the limit by a factor from minFactor to maxFactor, or by startupFactor until a queue has first formed.
-	minFactor, maxFactor, startupFactor = 0.7, 1.25, 1.6
+	// One round multiplies the limit by a factor from minFactor to maxFactor.
+	minFactor, maxFactor = 0.7, 1.25
+	// Until a queue has formed, the samples multiply the limit by startupFactor per round trip.
+	startupFactor = 3
 	// A queue of longQueueTargetCount targets makes the rounds slow, so one of them multiplies the limit by longQueueFactor.
 	longQueueTargetCount, longQueueFactor = 25, 0.4
 
@@ -27,12 +29,14 @@ const (
 	minDrainDuration = 120 * time.Millisecond
 	// Drains start at multiples of minDrainInterval, or of its lowest doubling that holds drainsPerInterval of them.
 	minDrainInterval  = 5 * time.Second
-	drainsPerInterval = 40
+	drainsPerInterval = 30
 	// The base comes from the last baseSampleCount drained samples, of which one drain supplies at most drainSampleCount.
 	baseSampleCount  = 36
 	drainSampleCount = 12
 	// baseQuantileMargin sets the base above the rounds' own quantile, so that noise alone lets the limit grow.
 	baseQuantileMargin = 0.2
+	// maxJitterRatio bounds the base's excess over the lowest delay, as a multiple of the excess at half its quantile.
+	maxJitterRatio = 3
 	// A base that is too high builds a queue that the next drain cannot empty. So it starts at most baseGrowthFactor targets above the
 	// lowest delay, and each drain raises that excess by at most the same factor.
 	baseGrowthFactor = 2
@@ -88,6 +92,7 @@ type Controller struct {
 	// drainCount counts the samples of the drain that began at drainStart.
 	drainStart time.Time
 	drainCount int
+	hasDrained bool
 	// drainedLimit is the limit when a drain last gave a window its base.
 	drainedLimit float64
 	// periodDelay is the lowest since then.
@@ -143,7 +148,9 @@ func (c *Controller) findDrain(now time.Time) (start time.Time, duration time.Du
 		return now.Truncate(minDrainInterval), min(max(minDrainDuration, c.delay*9/8), minDrainInterval/4)
 	}
 	duration, interval := max(minDrainDuration, drainBaseCount*c.base), minDrainInterval
-	for interval < drainsPerInterval*duration && interval < resetTimeout {
+	// A base that is somewhat too high must not skip the drains that correct it. Its load would also spoil those of the others.
+	roundTrip := max(min(c.base, c.lowestDelay), c.base*2/3)
+	for interval < drainsPerInterval*drainBaseCount*roundTrip && interval < resetTimeout {
 		interval *= 2
 	}
 	return now.Truncate(interval), min(duration, interval/2)
@@ -159,10 +166,15 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 	if !c.lastSampleAt.IsZero() && now.Sub(c.lastSampleAt) > resetTimeout {
 		*c = *New(c.settings)
 	}
+	interval := now.Sub(c.lastSampleAt)
 	c.lastSampleAt, c.lowestDelay = now, min(c.lowestDelay, sample.Delay)
 	isBaseSample := c.updateBase(sample)
 	if !c.settings.IsWindow {
 		c.base = min(c.drainedDelay, c.lowestDelay+max(c.maxForeignDelay, baseGrowthFactor*target))
+		if !c.hasQueued && c.isLimited && sample.Delay <= c.lowestDelay+target/2 && c.GetLimitAt(sample.StartTime) == c.limit {
+			factor := math.Pow(startupFactor, min(0.5, float64(interval)/float64(max(1, sample.Delay))))
+			c.limit, c.isLimited = min(c.settings.MaxLimit, c.limit*factor), false
+		}
 	}
 	if isBaseSample || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
 		return
@@ -189,12 +201,15 @@ func (c *Controller) updateBase(sample Sample) bool {
 		c.updateWindowBase(sample, elapsed > drainDuration/2)
 		// The queue during the refill says nothing about the limit.
 		return elapsed < drainDuration+min(c.delay+sample.ServiceTime, minDrainInterval/8)
-	case len(c.drainedDelays) < drainSampleCount:
+	case !c.hasDrained && len(c.drainedDelays) < drainSampleCount:
 		c.recordDrainedDelay(sample.Delay)
 		return true
 	// The queue takes the first third of a drain to empty.
 	case c.drainCount < drainSampleCount && elapsed > drainDuration/3 && elapsed < drainDuration:
-		c.drainCount++
+		if c.drainCount++; !c.hasDrained {
+			// The first samples have met the queues of the other controllers, which this one would go on displacing.
+			c.drainedDelays, c.hasDrained = nil, true
+		}
 		c.recordDrainedDelay(sample.Delay)
 	}
 	return elapsed < drainDuration
@@ -202,7 +217,10 @@ func (c *Controller) updateBase(sample Sample) bool {
 
 func (c *Controller) recordDrainedDelay(delay time.Duration) {
 	c.drainedDelays = append(c.drainedDelays[max(0, len(c.drainedDelays)-baseSampleCount+1):], delay)
-	c.drainedDelay = selectQuantile(c.drainedDelays, c.settings.Quantile+baseQuantileMargin)
+	quantile := c.settings.Quantile + baseQuantileMargin
+	// Jitter delays every sample a little. The bursts of clients delay some samples by much, and are no part of the base.
+	jitter := selectQuantile(c.drainedDelays, quantile/2) - c.lowestDelay
+	c.drainedDelay = min(selectQuantile(c.drainedDelays, quantile), c.lowestDelay+maxJitterRatio*jitter)
 }
 
 // getFactor returns the change of the limit after a round with c.delay.
@@ -215,10 +233,8 @@ func (c *Controller) getFactor(target, serviceTime time.Duration) float64 {
 		return c.getWindowFactor(factor, float64(c.base+target-c.delay)/float64(target), latency)
 	case c.delay > c.base+longQueueTargetCount*target:
 		return longQueueFactor
-	case c.hasQueued:
-		return min(maxFactor, max(minFactor, factor))
 	default:
-		return startupFactor
+		return min(maxFactor, max(minFactor, factor))
 	}
 }
 

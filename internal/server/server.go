@@ -225,7 +225,7 @@ func (s *Server) startServices() (err error) {
 	s.throttle = throttle.New(s.ctx, throttle.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
 		ReadProcessTime: s.options.ReadProcessTime, CPUShare: s.config.RepairCPUShare,
-		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), LinkWindowBytes: int(s.config.RepairLinkWindow),
+		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), IsMarked: s.config.RepairDSCP != 0,
 	})
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store, Catalog: s.Catalog,

@@ -16,6 +16,7 @@
 - [One confirmed query](confirmed-query.md)
 - [Copies and renames without moving data](copies.md)
 - [A spare takes over a dead server's index](dead-servers.md)
+- [Reads after a loss](degraded-reads.md)
 - [A throttle that yields only to its own delay](delay-controller.md)
 - [Two rules that protect live shares](deletion-and-reports.md)
 - [One deletion queue, and what a purge confirms](deletion-queue.md)
@@ -50,6 +51,7 @@
 - [Packed local repair](packed-local-repair.md)
 - [The client's token pins a download](pinned-ranges.md)
 - [Prefix grants and people](prefix-grants.md)
+- [A fixed window, or the delay controller behind a priority queue](priority-queue.md)
 - [Durable audit records without a leader](read-records.md)
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)

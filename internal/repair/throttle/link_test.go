@@ -1,3 +1,5 @@
+//go:build !race
+
 package throttle
 
 import (
@@ -6,78 +8,123 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
-const wideRoundTrip = 20 * time.Millisecond
+const (
+	wideRoundTrip = 20 * time.Millisecond
+	// A quantile or a mean covers the runs of seedCount seeds together. Every other bound holds for each of them.
+	seedCount uint64 = 10
+)
 
 // newBusyModel returns a model in which senderCount zones have shared the link for 5 seconds.
 func newBusyModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duration, readerShare float64, senderCount int) *linkModel {
-	model := newLinkModel(seed, megabitsPerSecond, roundTrip, readerShare)
+	return newLinkModel(seed, megabitsPerSecond, roundTrip, readerShare).startSenders(senderCount)
+}
+
+func (m *linkModel) startSenders(senderCount int) *linkModel {
 	for range senderCount {
-		model.addSender(newLinkPolicy())
+		m.addSender(newLinkPolicy())
 	}
-	model.runFor(5 * time.Second)
-	return model
+	m.runFor(5 * time.Second)
+	return m
+}
+
+// measureReads returns the read p99 with senderCount zones over that without repair, and the mean utilization.
+func measureReads(newModel func(seed uint64) *linkModel, senderCount int, duration time.Duration) (p99Ratio, utilization float64) {
+	var healthy, repairing []time.Duration
+	for seed := range seedCount {
+		result := newModel(seed).startSenders(senderCount).runFor(duration)
+		healthy, repairing = append(healthy, newModel(seed).startSenders(0).runFor(duration).latencies...), append(repairing, result.latencies...)
+		utilization += result.utilization / float64(seedCount)
+	}
+	getP99 := func(latencies []time.Duration) float64 {
+		slices.Sort(latencies)
+		// The lookup takes another round trip.
+		return float64(latencies[len(latencies)*99/100] + wideRoundTrip)
+	}
+	return getP99(repairing) / getP99(healthy), utilization
 }
 
 func TestRepairTakesWhatReadersLeave(t *testing.T) {
-	seed := uint64(0)
-	for _, rate := range []float64{100, 300, 1000, 10_000} {
+	// A slow link needs more time for as many reads.
+	for rate, duration := range map[float64]time.Duration{100: 20 * time.Second, 300: 10 * time.Second, 1000: 5 * time.Second, 10_000: 5 * time.Second} {
 		for _, readerShare := range []float64{0.1, 0.3} {
 			for _, senderCount := range []int{1, 4} {
-				seed++
 				t.Run(fmt.Sprintf("rate=%v/readers=%v/zones=%d", rate, readerShare, senderCount), func(t *testing.T) {
-					healthy := newBusyModel(seed, rate, wideRoundTrip, readerShare, 0).runFor(40 * time.Second)
-					result := newBusyModel(seed, rate, wideRoundTrip, readerShare, senderCount).runFor(40 * time.Second)
-					// The lookup takes another round trip.
-					require.Less(t, float64(result.readP99+wideRoundTrip), 1.3*float64(healthy.readP99+wideRoundTrip))
-					require.Greater(t, result.utilization, 0.7)
+					p99Ratio, utilization := measureReads(func(seed uint64) *linkModel { return newLinkModel(seed, rate, wideRoundTrip, readerShare) }, senderCount, duration)
+					t.Logf("p99 ratio %.2f, utilization %.2f", p99Ratio, utilization)
+					require.Less(t, p99Ratio, 1.3)
+					require.Greater(t, utilization, 0.7)
 				})
 			}
 		}
 	}
 }
 
+func TestRepairSeesTheLongestQueueOfAFairLink(t *testing.T) {
+	for hostCount, readHostCount := range map[int]int{8: 1, 30: 13} {
+		p99Ratio, utilization := measureReads(func(seed uint64) *linkModel {
+			model := newLinkModel(seed, 300, wideRoundTrip, 0.1)
+			model.isFair, model.hostCount, model.readHostCount, model.readFraction = true, hostCount, readHostCount, 1.0/3
+			return model
+		}, 1, 20*time.Second)
+		t.Logf("%d hosts: p99 ratio %.2f, utilization %.2f", hostCount, p99Ratio, utilization)
+		// Probes from all hosts give 2.5 and more.
+		require.Less(t, p99Ratio, 1.5, "%d hosts", hostCount)
+		require.Greater(t, utilization, 0.7, "%d hosts", hostCount)
+	}
+}
+
+func TestMarkedRepairFillsWhatReadersLeave(t *testing.T) {
+	for seed := range seedCount {
+		model := newLinkModel(seed, 300, wideRoundTrip, 0.3)
+		model.addSender(newMarkedLinkPolicy())
+		require.Greater(t, model.runFor(10*time.Second).utilization, 0.9, "seed %d", seed)
+	}
+}
+
 func TestRepairFillsAnIdleLink(t *testing.T) {
 	for _, rate := range []float64{10, 300, 40_000} {
 		for _, roundTrip := range []time.Duration{200 * time.Microsecond, wideRoundTrip, 100 * time.Millisecond} {
-			model := newBusyModel(1, rate, roundTrip, 0, 1)
-			model.runFor(20 * time.Second)
-			require.Greater(t, model.runFor(10*time.Second).utilization, 0.95, "rate %v, round trip %v", rate, roundTrip)
+			for seed := range seedCount / 2 {
+				utilization := newBusyModel(seed, rate, roundTrip, 0, 1).runFor(max(5*time.Second, 200*roundTrip)).utilization
+				require.Greater(t, utilization, 0.95, "rate %v, round trip %v, seed %d", rate, roundTrip, seed)
+			}
+		}
+	}
+}
+
+func TestRepairFillsAFastLinkWithinASecond(t *testing.T) {
+	for _, readerShare := range []float64{0, 0.05} {
+		for seed := range seedCount {
+			model := newLinkModel(seed, 10_000, wideRoundTrip, readerShare)
+			model.addSender(newLinkPolicy())
+			model.runFor(600 * time.Millisecond)
+			require.Greater(t, model.runFor(400*time.Millisecond).utilization, 0.85, "readers %v, seed %d", readerShare, seed)
 		}
 	}
 }
 
 func TestZonesConvergeOnASharedLink(t *testing.T) {
-	assertZonesConverge(t, 1)
-}
-
-func TestKnownBugZonesShareALinkUnevenly(t *testing.T) {
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		for seed := uint64(1); seed <= 30 && assertZonesConverge(t, seed); seed++ {
-		}
-	})
-}
-
-func assertZonesConverge(t assert.TestingT, seed uint64) bool {
-	model := newBusyModel(seed, 300, wideRoundTrip, 0.1, 1)
-	model.addSender(newLinkPolicy())
-	model.runFor(30 * time.Second)
-	shares := model.runFor(30 * time.Second).shares
-	return assert.Greater(t, slices.Min(shares), slices.Max(shares)/2)
+	for seed := range 3 * seedCount {
+		model := newBusyModel(seed, 300, wideRoundTrip, 0.1, 1)
+		model.addSender(newLinkPolicy())
+		model.runFor(15 * time.Second)
+		shares := model.runFor(30 * time.Second).shares
+		require.Greater(t, slices.Min(shares), slices.Max(shares)/2, "seed %d", seed)
+	}
 }
 
 func TestJitterDoesNotCloseTheWindow(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, wideRoundTrip} {
 		for _, jitter := range []time.Duration{3 * time.Millisecond, 10 * time.Millisecond, 30 * time.Millisecond} {
-			model := newBusyModel(1, 1000, roundTrip, 0.01, 1)
-			model.jitter = jitter
-			model.runFor(time.Minute)
-			require.Greater(t, model.runFor(20*time.Second).utilization, 0.9, "round trip %v, jitter %v", roundTrip, jitter)
+			for seed := range seedCount / 2 {
+				model := newBusyModel(seed, 1000, roundTrip, 0.01, 1)
+				model.jitter = jitter
+				model.runFor(time.Minute)
+				require.Greater(t, model.runFor(10*time.Second).utilization, 0.9, "round trip %v, jitter %v, seed %d", roundTrip, jitter, seed)
+			}
 		}
 	}
 }
@@ -88,39 +135,48 @@ func addStandingQueue(model *linkModel) {
 }
 
 func TestRepairYieldsToABulkTransfer(t *testing.T) {
-	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
-	addStandingQueue(model)
-	model.runFor(500 * time.Millisecond)
-	require.Less(t, model.runFor(time.Second).utilization, 0.1)
-	model.isBulkStopped = true
-	model.runFor(2 * time.Second)
-	require.Greater(t, model.runFor(time.Second).utilization, 0.8)
+	var regainedUtilization float64
+	for seed := range seedCount {
+		model := newBusyModel(seed, 1000, wideRoundTrip, 0.01, 1)
+		addStandingQueue(model)
+		model.runFor(500 * time.Millisecond)
+		require.Less(t, model.runFor(time.Second).utilization, 0.1, "seed %d", seed)
+		model.isBulkStopped = true
+		model.runFor(2 * time.Second)
+		regainedUtilization += model.runFor(time.Second).utilization / float64(seedCount)
 
-	model.isBulkStopped = false
-	addStandingQueue(model)
-	model.runFor(2 * time.Minute)
-	utilization := model.runFor(time.Minute).utilization
-	require.Positive(t, utilization)
-	require.Less(t, utilization, 0.048)
+		model.isBulkStopped = false
+		addStandingQueue(model)
+		model.runFor(2 * time.Minute)
+		utilization := model.runFor(time.Minute).utilization
+		require.Positive(t, utilization, "seed %d", seed)
+		require.Less(t, utilization, 0.048, "seed %d", seed)
+	}
+	require.Greater(t, regainedUtilization, 0.8)
 }
 
 func TestUrgentRepairGetsUpToHalfOfASaturatedLink(t *testing.T) {
-	model := newBusyModel(1, 1000, wideRoundTrip, 0.01, 1)
-	model.isUrgent = true
-	addStandingQueue(model)
-	model.runFor(4 * time.Minute)
-	require.InDelta(t, 0.42, model.runFor(time.Minute).utilization, 0.08)
+	for seed := range seedCount {
+		model := newBusyModel(seed, 1000, wideRoundTrip, 0.01, 1)
+		model.isUrgent = true
+		addStandingQueue(model)
+		model.runFor(4 * time.Minute)
+		require.InDelta(t, 0.42, model.runFor(time.Minute).utilization, 0.08, "seed %d", seed)
+	}
 }
 
 func TestOwnQueueDoesNotBecomeTheBaseDelay(t *testing.T) {
-	sender, model := newLinkPolicy(), newLinkModel(1, 100, wideRoundTrip, 0)
-	model.addSender(sender)
-	model.runFor(30 * time.Minute)
-	require.InDelta(t, wideRoundTrip, sender.controller.GetBase(), float64(time.Millisecond))
+	// One long run shows a slow drift.
+	for seed, duration := range []time.Duration{30 * time.Minute, time.Minute, time.Minute, time.Minute, time.Minute} {
+		sender, model := newLinkPolicy(), newLinkModel(uint64(seed), 100, wideRoundTrip, 0)
+		model.addSender(sender)
+		model.runFor(duration)
+		require.InDelta(t, wideRoundTrip, sender.controller.GetBase(), float64(time.Millisecond), "seed %d", seed)
 
-	model.roundTrip = 3 * wideRoundTrip
-	model.runFor(2 * time.Minute)
-	require.Greater(t, model.runFor(time.Minute).utilization, 0.95, "on a longer route")
+		model.roundTrip = 3 * wideRoundTrip
+		model.runFor(2 * time.Minute)
+		require.Greater(t, model.runFor(time.Minute).utilization, 0.95, "on a longer route, seed %d", seed)
+	}
 }
 
 func TestLeaseOfADeadSenderExpires(t *testing.T) {
@@ -131,22 +187,4 @@ func TestLeaseOfADeadSenderExpires(t *testing.T) {
 	require.Positive(t, sender.inFlightBytes)
 	granted, _ := sender.tryGrant(modelStart.Add(2*minLeaseTimeout), "", maxFragmentBytes)
 	require.Equal(t, granted.ByteCount, sender.inFlightBytes)
-}
-
-func TestRepairSeesTheLongestQueueOfAFairLink(t *testing.T) {
-	for hostCount, readHostCount := range map[int]int{8: 1, 30: 13} {
-		var results [2]modelResult
-		for senderCount := range results {
-			model := newLinkModel(1, 300, wideRoundTrip, 0.1)
-			model.isFair, model.hostCount, model.readHostCount, model.readFraction = true, hostCount, readHostCount, 1.0/3
-			for range senderCount {
-				model.addSender(newLinkPolicy())
-			}
-			model.runFor(5 * time.Second)
-			results[senderCount] = model.runFor(40 * time.Second)
-		}
-		// Probes from all hosts give 2.5 and more.
-		require.Less(t, float64(results[1].readP99+wideRoundTrip), 1.5*float64(results[0].readP99+wideRoundTrip), "%d hosts", hostCount)
-		require.Greater(t, results[1].utilization, 0.7, "%d hosts", hostCount)
-	}
 }

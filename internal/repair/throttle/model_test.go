@@ -1,8 +1,13 @@
+//go:build !race
+
+// The model has one goroutine, so the race detector would only make it ten times as slow.
+
 package throttle
 
 import (
 	"math"
 	"math/rand/v2"
+	"runtime/debug"
 	"slices"
 	"sort"
 	"strconv"
@@ -12,7 +17,8 @@ import (
 var modelStart = time.Date(2027, 1, 1, 0, 0, 1, 0, time.UTC)
 
 type event struct {
-	time   time.Time
+	// time counts from modelStart.
+	time   time.Duration
 	action func()
 }
 
@@ -63,9 +69,18 @@ func newLinkModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duratio
 	return m
 }
 
+// insertItem is slices.Insert for a queue that loses its first items. That would copy a short one at almost every call.
+func insertItem[T any](queue []T, position int, item T) []T {
+	if len(queue) == cap(queue) {
+		queue = slices.Grow(queue, 1000)
+	}
+	return slices.Insert(queue, position, item)
+}
+
 func (m *linkModel) scheduleEvent(at time.Time, action func()) {
-	position := sort.Search(len(m.events), func(index int) bool { return m.events[index].time.After(at) })
-	m.events = slices.Insert(m.events, position, event{at, action})
+	added := event{at.Sub(modelStart), action}
+	position := sort.Search(len(m.events), func(index int) bool { return m.events[index].time > added.time })
+	m.events = insertItem(m.events, position, added)
 }
 
 // transmitBytes passes onAcknowledged the round trip of the last of byteCount bytes from a host.
@@ -76,7 +91,7 @@ func (m *linkModel) transmitBytes(hostIndex int, byteCount float64, onAcknowledg
 	start, finishBytes := m.now, max(m.servedBytes, m.queueEnds[hostIndex])+max(1, byteCount)
 	m.queueEnds[hostIndex] = finishBytes
 	position := sort.Search(len(m.transmissions), func(index int) bool { return m.transmissions[index].finishBytes > finishBytes })
-	m.transmissions = slices.Insert(m.transmissions, position, transmission{finishBytes, hostIndex, func() {
+	m.transmissions = insertItem(m.transmissions, position, transmission{finishBytes, hostIndex, func() {
 		m.scheduleEvent(m.now.Add(m.roundTrip), func() { onAcknowledged(m.now.Sub(start)) })
 	}})
 }
@@ -205,26 +220,26 @@ func (m *linkModel) drawNoise() time.Duration {
 
 // modelResult describes one period.
 type modelResult struct {
-	readP99 time.Duration
+	latencies []time.Duration
 	// utilization is the fraction of the capacity that the reads leave which repair uses, and shares that of each sender.
 	utilization float64
 	shares      []float64
 }
 
 func (m *linkModel) runFor(duration time.Duration) (result modelResult) {
+	// With a heap of a few MB, the collector would take half of the time.
+	defer debug.SetGCPercent(debug.SetGCPercent(1500))
 	m.latencies, m.readBytes = nil, 0
 	clear(m.repairBytes)
 	for end := m.now.Add(duration); m.now.Before(end); {
-		if len(m.events) == 0 || !m.events[0].time.Before(end) {
+		if len(m.events) == 0 || m.events[0].time >= end.Sub(modelStart) {
 			m.serveQueues(end)
-		} else if next := m.events[0]; !m.serveQueues(next.time) {
+		} else if next := m.events[0]; !m.serveQueues(modelStart.Add(next.time)) {
 			m.events = m.events[1:]
 			next.action()
 		}
 	}
-	if slices.Sort(m.latencies); len(m.latencies) > 0 {
-		result.readP99 = m.latencies[len(m.latencies)*99/100]
-	}
+	result.latencies = m.latencies
 	for _, repairBytes := range m.repairBytes {
 		share := repairBytes / (m.bytesPerSecond*duration.Seconds() - m.readBytes)
 		result.shares, result.utilization = append(result.shares, share), result.utilization+share

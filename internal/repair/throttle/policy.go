@@ -12,11 +12,16 @@ const (
 	minMachineFragmentBytes = 128 << 10
 	maxFragmentBytes        = 1 << 20
 	maxWindowBytes          = 1 << 30
-	windowIncrementBytes    = 256
+	// With a quarter of windowIncrementBytes, chance divides a link between two zones as unevenly as 1 to 3.
+	windowIncrementBytes = 1 << 10
+	// A window starts at initialFragmentCount of the smallest fragments.
+	initialFragmentCount = 4
 	// A read takes at least one round trip between zones. A link's queue may add that over linkTargetDivisor, and a machine's that over
 	// machineTargetDivisor, because a read can do without one server of each group.
 	linkTargetDivisor, machineTargetDivisor = 10, 5
 	minLinkTarget, minMachineTarget         = 2 * time.Millisecond, 500 * time.Microsecond
+	// minMarkedTarget is the shortest queue that repair keeps in a class of its own.
+	minMarkedTarget = 20 * time.Millisecond
 	// A link's probes also meet the queues of single machines, which its lower quartile ignores.
 	linkQuantile, machineQuantile = 0.25, 0.5
 	// idleTarget applies while no client is active, and keeps the queue from running empty.
@@ -70,7 +75,7 @@ func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *
 	return &windowPolicy{
 		controller: congestion.New(congestion.Settings{
 			MinLimit: minFragmentCount * float64(minFragmentBytes), MaxLimit: maxWindowBytes, Quantile: quantile,
-			Increment: windowIncrementBytes,
+			Increment: windowIncrementBytes, InitialLimit: initialFragmentCount * float64(minFragmentBytes),
 		}),
 		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hostBytes: map[string]int{},
 	}
@@ -79,6 +84,13 @@ func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *
 func newLinkPolicy() *windowPolicy {
 	p := newWindowPolicy(minLinkFragmentBytes, 1, linkQuantile)
 	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
+	return p
+}
+
+// newMarkedLinkPolicy is for a link whose routers serve clients first. Its queue only has to refill the link after their bursts.
+func newMarkedLinkPolicy() *windowPolicy {
+	p := newLinkPolicy()
+	p.getTarget = func() time.Duration { return max(minMarkedTarget, p.controller.GetBase()) }
 	return p
 }
 

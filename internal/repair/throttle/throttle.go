@@ -46,8 +46,8 @@ type Options struct {
 	// NetworkRate limits the bytes that repair sends per second, and DiskRate those that it reads and writes.
 	// Zero means no limit; any other value counts as at least MinByteRate.
 	NetworkRate, DiskRate int64
-	// LinkWindowBytes, if not zero, is a fixed window for the link to each zone.
-	LinkWindowBytes int
+	// IsMarked says that repair has a DSCP, which the links between zones serve last.
+	IsMarked bool
 }
 
 // Throttle admits one server's background work, and arbitrates for other servers.
@@ -85,11 +85,12 @@ func New(ctx context.Context, options Options) *Throttle {
 		t.cores = newCoreAccount(t.requesters[machineResource])
 	}
 	zoneSelector := &arbiterSelector{options: &t.options, isSharing: t.isInSameZone}
+	newPolicy := newLinkPolicy
+	if options.IsMarked {
+		newPolicy = newMarkedLinkPolicy
+	}
 	for id := range resourceID(config.Shape.ZoneCount) {
-		t.queues[id] = &resourceQueue{policy: newLinkPolicy()}
-		if options.LinkWindowBytes > 0 {
-			t.queues[id].policy = &fixedWindowPolicy{windowBytes: options.LinkWindowBytes}
-		}
+		t.queues[id] = &resourceQueue{policy: newPolicy()}
 		t.requesters[id] = t.newRequester(id, zoneSelector)
 	}
 	t.registerHandlers(options.Server)

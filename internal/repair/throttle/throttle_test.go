@@ -92,7 +92,7 @@ func TestSharedHostLimitsTheCPUTime(t *testing.T) {
 func TestRepairTakesTheIdleCoresOfASharedHost(t *testing.T) {
 	// A costFactor above 1 stands for work that no step pays for, such as that of the kernel's network stack.
 	for _, costFactor := range []float64{0.5, 1, 3} {
-		now, idleTime := modelStart, 8*time.Minute
+		now, idleTime := time.Unix(0, 0), 8*time.Minute
 		cores := &corePolicy{minCoreCount: 0.25, hostCoreCount: 8, readIdleTime: func() time.Duration { return idleTime }, sampledAt: now.Add(-time.Minute)}
 		measureRepairCores := func(clientCoreCount float64, duration time.Duration) float64 {
 			var repairTime, backlog time.Duration

@@ -60,6 +60,7 @@ func parseOptions() (*options, error) {
 	flag.Float64Var(&o.links.megabitsPerSecond, "link-rate", 0, "Mbit/s of each zone's link in each direction; needs ip and tc (default: loopback)")
 	flag.DurationVar(&o.links.queueDuration, "link-queue", 100*time.Millisecond, "length of a link's queue")
 	flag.Float64Var(&o.links.readerShare, "link-load", 0.1, "fraction of each link that the readers use, in place of -rate")
+	flag.BoolVar(&o.links.hasPriorityQueue, "link-priority", false, "set repair_dscp, and serve that class last on the links")
 	flag.StringVar(&o.links.congestionControl, "congestion-control", "cubic", "TCP congestion control on the links")
 	flag.DurationVar(&o.labs.duration, "lab-duration", time.Minute, "time for which the writes of each lab case need the whole link")
 	flag.StringVar(&o.labs.casePattern, "lab-cases", "", "regular expression that selects lab cases by name")

@@ -22,6 +22,8 @@ const (
 	// A link passes a burst of burstDuration at once, and at least minBurstBytes.
 	burstDuration = 500 * time.Microsecond
 	minBurstBytes = 16 << 10
+	// Behind a priority queue, repair has the lower-effort class of RFC 8622, and minRepairShare of the link.
+	repairDSCP, minRepairShare = 1, 0.02
 )
 
 // linkOptions describes the link that connects each zone to the others.
@@ -29,6 +31,8 @@ type linkOptions struct {
 	megabitsPerSecond, readerShare float64
 	queueDuration                  time.Duration
 	congestionControl              string
+	// hasPriorityQueue serves the packets with repairDSCP last.
+	hasPriorityQueue bool
 }
 
 func (o linkOptions) isLimited() bool            { return o.megabitsPerSecond > 0 }
@@ -98,16 +102,36 @@ func (n *network) create() (hosts []string, err error) {
 	return hosts, nil
 }
 
+// formatShaper returns the commands that limit the rate of device.
+func (o linkOptions) formatShaper(device string) string {
+	bitsPerSecond, burstBytes := o.getBytesPerSecond()*8, max(minBurstBytes, o.getBytesPerSecond()*burstDuration.Seconds())
+	if !o.hasPriorityQueue {
+		return fmt.Sprintf("tc qdisc add dev %s root tbf rate %.0fbit burst %.0f latency %dus", device, bitsPerSecond, burstBytes, o.queueDuration.Microseconds())
+	}
+	return fmt.Sprintf(`tc qdisc add dev %[1]s root handle 1: htb default 10
+		tc class add dev %[1]s parent 1: classid 1:1 htb rate %.0[2]fbit burst %.0[3]f cburst %.0[3]f quantum 1514
+		tc class add dev %[1]s parent 1:1 classid 1:10 htb rate %.0[4]fbit ceil %.0[2]fbit burst %.0[3]f cburst %.0[3]f prio 0 quantum 1514
+		tc class add dev %[1]s parent 1:1 classid 1:20 htb rate %.0[5]fbit ceil %.0[2]fbit cburst %.0[3]f prio 1 quantum 1514
+		tc qdisc add dev %[1]s parent 1:10 bfifo limit %.0[6]f
+		tc qdisc add dev %[1]s parent 1:20 bfifo limit %.0[6]f
+		tc filter add dev %[1]s parent 1: protocol ip u32 match ip tos %#[7]x 0xfc flowid 1:20`,
+		device, bitsPerSecond, burstBytes, (1-minRepairShare)*bitsPerSecond, minRepairShare*bitsPerSecond,
+		o.getBytesPerSecond()*o.queueDuration.Seconds(), repairDSCP<<2)
+}
+
 // limitLinks applies the rate and, if the kernel has netem, the delay.
 func (n *network) limitLinks() error {
-	const limitDevice = "tc qdisc add dev %s root tbf rate %.0fbit burst %.0f latency %dus"
-	bitsPerSecond, burstBytes := n.getBytesPerSecond()*8, max(minBurstBytes, n.getBytesPerSecond()*burstDuration.Seconds())
 	for zone, router := range n.routers {
 		if err := errors.Join(
-			runScript(limitDevice, fmt.Sprintf("zone%d", zone), bitsPerSecond, burstBytes, n.queueDuration.Microseconds()),
-			runScriptIn(router, limitDevice, "outside", bitsPerSecond, burstBytes, n.queueDuration.Microseconds()),
+			runScript("%s", n.formatShaper(fmt.Sprintf("zone%d", zone))), runScriptIn(router, "%s", n.formatShaper("outside")),
 		); err != nil {
 			return err
+		}
+		// An offloaded packet of repair would block the link for as long as it takes to send.
+		if n.hasPriorityQueue {
+			if err := runScriptIn(n.zones[zone], "ip link set site gso_max_size %d", minBurstBytes); err != nil {
+				return err
+			}
 		}
 		n.hasDelay = runScriptIn(router, "tc qdisc add dev inside root netem delay %dus limit 1000000", linkRoundTrip.Microseconds()/2) == nil
 	}

@@ -105,6 +105,9 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), Executable: t.executable, GroupCount: t.groupCount, BasePort: t.basePort, Timing: defaults.Timing,
 	}
+	if t.links.hasPriorityQueue {
+		clusterOptions.ServerSettings = map[string]any{"repair_dscp": repairDSCP}
+	}
 	if t.links.isLimited() {
 		t.network = &network{linkOptions: t.links}
 		t.closers = append(t.closers, t.network.close)

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/test/benchmark/harddisk"
 )
 
@@ -13,6 +15,8 @@ import (
 type modelledFS struct {
 	vfs.FS
 	disk *harddisk.Disk
+	// isSharesOnly leaves the files outside the share store without a delay.
+	isSharesOnly bool
 	// inodes maps each path to a number.
 	inodes sync.Map
 }
@@ -20,8 +24,8 @@ type modelledFS struct {
 var lastInode atomic.Uint64
 
 func (m *modelledFS) wrapFile(path string, isNew bool, file vfs.File, err error) (vfs.File, error) {
-	if err != nil {
-		return nil, err
+	if err != nil || m.isSharesOnly && !strings.Contains(path, config.ShareDirectoryName) {
+		return file, err
 	}
 	info, err := file.Stat()
 	if err != nil {

@@ -26,14 +26,13 @@ import (
 )
 
 var (
-	linkMegabits     = flag.Float64("link-rate", 300, "Mbit/s of each zone's uplink in each direction")
-	linkLoad         = flag.Float64("link-load", 0.3, "fraction of the busiest link that the readers use")
-	hasPriorityQueue = flag.Bool("link-priority", false, "the links serve marked packets last")
-	phaseDuration    = flag.Duration("phase-duration", 15*time.Second, "length of the healthy period, and of that with repair paused")
-	linkFileCount    = flag.Int("files", 24, "number of files of 20 MB")
-	isGroupDown      = flag.Bool("group-down", false, "the lost group stays down, so nothing is rebuilt")
-	linkWindowBytes  = flag.Int("link-window", 0, "repair_link_window")
-	readSeed         = flag.Uint64("read-seed", 1, "seed of the ranges, which every phase repeats")
+	uplinkMegabits    = flag.Float64("uplink-rate", 300, "Mbit/s of each zone's uplink in each direction")
+	linkLoad          = flag.Float64("link-load", 0.3, "fraction of the busiest link that the readers use")
+	hasPriorityQueue  = flag.Bool("link-priority", false, "set repair_dscp, and serve that class last on the links")
+	linkPhaseDuration = flag.Duration("phase-duration", 15*time.Second, "length of the healthy period, and of that with repair paused")
+	linkFileCount     = flag.Int("files", 24, "number of files of 20 MB")
+	isGroupDown       = flag.Bool("group-down", false, "the lost group stays down, so nothing is rebuilt")
+	readSeed          = flag.Uint64("read-seed", 1, "seed of the ranges, which every phase repeats")
 )
 
 const (
@@ -114,7 +113,7 @@ func (b *linkTestbed) readRanges(isDone func(elapsed time.Duration) bool) *linkP
 		})
 	}
 	for link, byteCount := range b.listLinkBytes() {
-		phase.linkShares = append(phase.linkShares, float64(byteCount-initialBytes[link])*8/1e6 / *linkMegabits / time.Since(phaseStart).Seconds())
+		phase.linkShares = append(phase.linkShares, float64(byteCount-initialBytes[link])*8/1e6 / *uplinkMegabits / time.Since(phaseStart).Seconds())
 	}
 	reads.Wait()
 	for _, latencies := range append(phase.zoneLatencies[:], phase.latencies) {
@@ -142,12 +141,12 @@ func (b *linkTestbed) countRebuiltBytes() (byteCount int64) {
 func (b *linkTestbed) measureLoss() {
 	// A read takes 43 of its 57 shares from other zones, and about 1.4 bytes of shares per byte.
 	meanRangeBytes := (maxRangeBytes - minRangeBytes) / math.Log(maxRangeBytes/minRangeBytes)
-	b.readRate = zoneCount * *linkLoad * *linkMegabits * 1e6 / 8 / meanRangeBytes / 1.4
+	b.readRate = zoneCount * *linkLoad * *uplinkMegabits * 1e6 / 8 / meanRangeBytes / 1.4
 	b.readFor(lossDuration)
 	if b.readRate > 0 {
 		b.readRate *= *linkLoad / slices.Max(b.readFor(2*lossDuration).linkShares)
 	}
-	healthy, expectedBytes := b.readFor(*phaseDuration), b.countRebuiltBytes()
+	healthy, expectedBytes := b.readFor(*linkPhaseDuration), b.countRebuiltBytes()
 	b.t.Log("healthy:", healthy)
 
 	b.pauseRepair(true)
@@ -157,7 +156,7 @@ func (b *linkTestbed) measureLoss() {
 		restart.Go(func() { b.Start(lost...) })
 	}
 	b.t.Log("first seconds:", b.readFor(lossDuration))
-	paused := b.readFor(*phaseDuration)
+	paused := b.readFor(*linkPhaseDuration)
 	b.t.Logf("paused, %.2f times healthy: %s", paused.getP99()/healthy.getP99(), paused)
 	if restart.Wait(); *isGroupDown {
 		return
@@ -182,7 +181,9 @@ func TestLinks(t *testing.T) {
 	clustertest.Run(t, clustertest.Options{
 		Logger: slog.New(slog.DiscardHandler),
 		ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
-			settings.RepairDSCP, settings.RepairLinkWindow = 1, config.ByteSize(*linkWindowBytes)
+			if *hasPriorityQueue {
+				settings.RepairDSCP = 1
+			}
 		},
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
 		b := &linkTestbed{Cluster: cluster, t: t, data: clienttest.GenerateData("data", linkFileBytes)}
@@ -195,7 +196,7 @@ func TestLinks(t *testing.T) {
 		}
 		b.WaitUntilHealthy()
 		for zone := range zoneCount {
-			cluster.Network.SetZoneLink(zone, memnet.AllZones, memnet.Link{BitsPerSecond: int64(*linkMegabits * 1e6), Delay: 5 * time.Millisecond, HasPriorityQueue: *hasPriorityQueue})
+			cluster.Network.SetZoneLink(zone, memnet.AllZones, memnet.Link{BitsPerSecond: int64(*uplinkMegabits * 1e6), Delay: 5 * time.Millisecond, HasPriorityQueue: *hasPriorityQueue})
 		}
 		b.measureLoss()
 	})

@@ -36,6 +36,7 @@ var (
 	isMeasured    = flag.Bool("measure", false, "run the benchmark, which needs the runtime that this package's command builds")
 	serverBytes   = flag.Int("server-bytes", 250e6, "bytes of shares on each server")
 	scenarioNames = flag.String("scenarios", "idle-server,server", "comma-separated list of idle-server, server, idle-group and group")
+	hasVoters     = flag.Bool("voters", true, "two of the four helpers are voters, whose disks also sync a record of each read; false leaves their catalog out of the disk model")
 	groupCount    = flag.Int("groups", 5, "number of groups; with 10, the shares of 8 placements alternate on each disk")
 )
 
@@ -159,13 +160,13 @@ func (b *testbed) readRanges(ctx context.Context, rate float64) map[time.Time]ti
 // calibrateRate returns the rate of ranges that takes clientLoad of the helper's disk.
 func (b *testbed) calibrateRate() float64 {
 	const duration = 10 * time.Second
-	rate := 10.0
+	rate, disk := 10.0, b.getDisk(helper)
 	for range 3 {
 		ctx, cancel := context.WithTimeout(b.t.Context(), duration)
-		before := b.getDisk(helper).GetCounters()
+		before := disk.GetCounters()
 		b.readRanges(ctx, rate)
 		cancel()
-		rate *= min(4, clientLoad*duration.Seconds()/b.getDisk(helper).GetCounters().Subtract(before).BusyTime.Seconds())
+		rate *= min(4, clientLoad*duration.Seconds()/disk.GetCounters().Subtract(before).BusyTime.Seconds())
 	}
 	return rate
 }
@@ -221,14 +222,13 @@ func TestRebuild(t *testing.T) {
 			b := &testbed{}
 			clustertest.Run(t, clustertest.Options{
 				GroupCount: *groupCount, ConfigureCluster: repairtest.SelectSmallCode, Logger: slog.New(slog.DiscardHandler),
-				ConfigureServer: func(id topology.ServerID, settings *config.Server, options *server.Options) {
-					settings.RepairLinkWindow = config.ByteSize(*linkWindowBytes)
+				ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
 					disk := harddisk.NewDisk(diskParameters)
 					b.disks.Store(id, disk)
 					if id == target {
 						options.Tap = b.observeTargetEvent
 					}
-					options.FS = &modelledFS{FS: options.FS, disk: disk}
+					options.FS = &modelledFS{FS: options.FS, disk: disk, isSharesOnly: !*hasVoters && id.Group == target.Group}
 				},
 			}, func(t *testing.T, cluster *clustertest.Cluster) {
 				b.Cluster, b.t = cluster, t

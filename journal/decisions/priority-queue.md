@@ -1,0 +1,78 @@
+# A fixed window, or the delay controller behind a priority queue
+
+## Problem
+
+The throttle had become the limit of repair. On 600 servers, 16 steps per server waited in it on machines that were 20% busy, and nothing said for which limit. A group's rebuild lost seconds
+at its start. On [busy links](busy-links.md) the read p99 doubled. A prototype suggested a simpler throttle: a fixed window, with repair marked for a router's priority queue.
+
+## Method
+
+`go run ./test/benchmark/virtual -run Links` has 75 servers, an uplink of 300 Mbit/s for each zone, a round trip of 20 ms, and readers at 30% of the busiest link. It loses a group plus 2 and rebuilds them in place.
+It runs in virtual time, so it has no TCP congestion control, no packet loss and no cost of computing. `make bench-links` has those, but the host was saturated: its healthy p99 was 3.6 s.
+
+The readers leave 24 MB/s of the busiest link, and it carries 1.55 bytes per rebuilt byte. So the roofline is 15.7 MB/s.
+
+## Designs
+
+Each row is one run of 145 MB. In periods of 10 s, the p99 was 70 ms healthy and 80 ms with repair paused.
+
+| Queue | Design | MB/s | p99 |
+|---|---|---|---|
+| Plain | Fixed window of 130 KB per pair of zones; 4 of them are 0.7 bandwidth-delay products | 4.3 | 90 ms |
+| Plain | **Delay controller (kept, the default)** | 6.0 | 94 ms |
+| Priority | Delay controller with its usual target (87 MB) | 5.1 | 81 ms |
+| Priority | Fixed window of 560 KB | 10.2 | 84 ms |
+| Priority | **Delay controller with a target of one round trip (kept, with `repair_dscp`)** | 9.8 | 85 ms |
+
+A window of two bandwidth-delay products is a queue of one round trip, so the controller finds the fixed window by itself. The fixed one needs each link's capacity, and how many pairs of zones share it. It has no
+default that suits both 300 Mbit/s and 10 Gbit/s. It was removed; the commit "Add a fixed window for links" holds it.
+
+Not built:
+
+- **Detecting the priority queue,** from a marked and an unmarked probe. Both must leave the same host, or a fair queue looks like a priority queue, so every server needs 4 more connections. An operator who configures the routers chooses the DSCP anyway.
+- **Separate connections for repair.** One that has carried a foreground message stays unmarked. The priority rows include those.
+
+## The start
+
+A window began at 16 KiB, took 12 probes for its base, and then grew by 1.6 in every second round trip. That took 1.1 s per link, and the pads, the values and the check each paid it on their own links.
+It now begins at 64 KiB, and triples per round trip while the probes meet no queue.
+
+| A group on idle links, `-scenarios idle-group` | MB/s per target |
+|---|---|
+| Before: 103 MB; 257 MB | 33; 64 |
+| No throttle: 103 MB | 119 |
+
+A first window of 256 KiB put its own queue into the first base. Starting up again after 8 rounds without a queue changed nothing measurable.
+
+## Zones that share a link
+
+Two zones divided a modelled link as unevenly as 1 to 4. We had blamed chance. A log of the bases showed three causes:
+
+1. A newcomer took its first base from a link that the other had filled, and kept those samples for three drains. The first drain now replaces them.
+2. The interval between drains doubled once the base exceeded 25 ms. So a base that was 5 ms too high skipped the drain that would correct it, and its load spoiled that drain for the others.
+3. The increment that favors the smaller window was too weak against the steps that a reader's burst causes.
+
+| Increment | Smaller share over larger, 100 seeds: lowest; median | p99 ratio and utilization, 4 zones, readers at 30% |
+|---|---|---|
+| 256 bytes | 0.30; 0.72 | 1.26, 84% |
+| **1 KiB (kept)** | 0.57; 0.84 | 1.30, 90% |
+
+The last cell is at the tests' bound of 1.3: their 10 seeds give 1.28, and these 10 others 1.30. The base also no longer counts the readers' bursts as jitter, which took about 0.04 off that ratio.
+Pacing the grants of a drain was tried again, and again left too few probes under jitter. Halving the target gains 0.05 and costs a zone that is alone a tenth of the link.
+
+## Cores
+
+A host with several servers gave repair a fixed eighth of its cores while clients were active: 0.75 cores for 15 servers on the 600-server fleet. Its arbiter now reads the idle time every 100 ms, and grants what
+keeps a quarter of the cores idle, or an eighth of them if that is more. [The fixed limit](fair-links.md#the-cluster) had also protected a shaper with a queue for each host, and reads on loopback. `repair_cpu_share` still gives it.
+The new limit was tested on a model only.
+
+## Disks
+
+Repair yields to clients before each MiB. Longer runs after a seek gain little, in a simulation of one disk on which clients take 30% in single seeks:
+
+| Shortest run | No repair | 1 MiB (kept) | 2 MiB | 4 MiB |
+|---|---|---|---|---|
+| MB/s; the disk's p99 | 21 ms | 105; 26 ms | 108; 31 ms | 113; 40 ms |
+
+The 62 to 81 MB/s of [the earlier runs](repair-order.md) had another cause. Two of the benchmark's four helpers are voters, which also sync a record of each read, so clients took about 55% of their disks. The simulation gives 56 MB/s for that,
+and a trace showed those disks busy throughout.
