@@ -12,7 +12,7 @@ SHORT_PARALLELISM := $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
 # Under the race detector, the bubbles of all packages share three quarters of the cores; see internal/clustertest/bubble.
 RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 # go test starts packages in the order of its arguments, so the slowest come first.
-SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli/object ./internal/filesync ./test/catalog ./test/compatibility
+SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli/object ./internal/filesync ./test/catalog ./test/compatibility ./test/renewal
 SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/library ./internal/repair/throttle ./internal/share/store ./internal/cli/object ./internal/filesync ./test/reads ./test/liars ./test/disks
 # The standard library's arithmetic for TLS handshakes is not instrumented. That would take 40% of a cluster's start.
 RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags=crypto/internal/fips140/$(package)=-race=false)
@@ -90,6 +90,7 @@ FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 faults:
 	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
 		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
+	$(if $(SEED)$(DURATION),,go test ./test/renewal -count=1 -timeout 0 -long)
 
 .PHONY: simulate
 

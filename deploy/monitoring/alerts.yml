@@ -100,10 +100,10 @@ groups:
         annotations:
           summary: "Retired disks hold {{ $value }} share indexes of one file. Destroy them, and record that with coset admin retired-disks."
       - alert: CosetRenewalStalled
-        expr: max(max_over_time(coset_renewal_running_seconds[5m])) >= 3 * 86400
+        expr: max(max_over_time(coset_renewal_idle_seconds[5m])) >= 3 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "The renewal of shares has been incomplete for 3 days. Run coset doctor."
+          summary: "The renewal of shares has made no progress for 3 days. Run coset doctor."
       - alert: CosetAuditLogNotExported
         expr: max(coset_audit_unexported_records) >= 50e6
         labels: {severity: warning}

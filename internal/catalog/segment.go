@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"time"
+
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -16,20 +18,20 @@ type IndexEntry struct {
 	ID          segment.ID
 	Descriptor  segment.Descriptor
 	ShareLength int64
-	// Decision names the generation that repair keeps complete. IsDue means that the current round has yet to renew the segment.
-	Decision segment.Decision
-	IsDue    bool
+	// Decision names the generation that repair keeps complete. A round has yet to renew the key block if IsKeyDue, and the rows if AreRowsDue.
+	Decision             segment.Decision
+	IsKeyDue, AreRowsDue bool
 }
 
 // MarshalCBOR implements cbor.Marshaler. Release 0.4.0 decodes the entries that no renewal has reached.
 func (e IndexEntry) MarshalCBOR() ([]byte, error) {
-	return codec.MarshalArray(4, e.Sequence, e.ID, e.Descriptor, e.ShareLength, e.Decision, e.IsDue), nil
+	return codec.MarshalArray(4, e.Sequence, e.ID, e.Descriptor, e.ShareLength, e.Decision, e.IsKeyDue, e.AreRowsDue), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (e *IndexEntry) UnmarshalCBOR(encoded []byte) error {
 	*e = IndexEntry{}
-	return codec.UnmarshalArray(encoded, 4, &e.Sequence, &e.ID, &e.Descriptor, &e.ShareLength, &e.Decision, &e.IsDue)
+	return codec.UnmarshalArray(encoded, 4, &e.Sequence, &e.ID, &e.Descriptor, &e.ShareLength, &e.Decision, &e.IsKeyDue, &e.AreRowsDue)
 }
 
 // MakeStatement returns the statement on an entry of placement.
@@ -63,9 +65,12 @@ type PlacementTotals struct {
 	ExaminedSequence uint64 `cbor:"6,keyasint,omitempty"`
 	// UnconfirmedCount counts the examined entries for which it has found too few shares for the write rule.
 	UnconfirmedCount int64 `cbor:"7,keyasint,omitempty"`
-	// DueCount counts the entries with IsDue. HasBatch means that a keyrenewal.Batch exists.
+	// DueCount counts the entries whose key block or rows are due. HasBatch means that a keyrenewal.Batch exists.
 	DueCount int64 `cbor:"8,keyasint,omitempty"`
 	HasBatch bool  `cbor:"9,keyasint,omitempty"`
+	// RowRound is the number of the latest round for the placement's rows, and RenewedAt the catalog time of its last renewed segment.
+	RowRound  uint64        `cbor:"10,keyasint,omitempty"`
+	RenewedAt time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // HasUnexaminedSegments reports whether the leader has yet to look for the shares of some restored segments.

@@ -69,6 +69,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return m.Abandon.validate()
 	case m.Move != nil:
 		return cmp.Or(CheckBatchSize(len(m.Move.Segments)), checkAcknowledgementCount(config, m.Move.Acknowledgements))
+	case m.RequestRenewal != nil:
+		return m.RequestRenewal.Validate(config)
 	case m.StartRenewalBatch != nil:
 		return keyrenewal.CheckBatchLength(len(m.StartRenewalBatch.Segments))
 	case m.DecideGenerations != nil:

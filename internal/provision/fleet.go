@@ -82,13 +82,8 @@ func InitCluster(outputDirectory string, plan ClusterPlan, options Options) (*Is
 
 // SetTiming replaces the configuration's durations with the non-zero ones of timing.
 func (i *Issuer) SetTiming(timing topology.Timing) {
-	current := &i.editConfig().Timing
-	current.GracePeriod = cmp.Or(timing.GracePeriod, current.GracePeriod)
-	current.Retention = cmp.Or(timing.Retention, current.Retention)
-	current.UploadWindow = cmp.Or(timing.UploadWindow, current.UploadWindow)
-	current.UploadExpiry = cmp.Or(timing.UploadExpiry, current.UploadExpiry)
-	current.SweepInterval = cmp.Or(timing.SweepInterval, current.SweepInterval)
-	current.ScrubInterval = cmp.Or(timing.ScrubInterval, current.ScrubInterval)
+	config := i.editConfig()
+	config.Timing = config.Timing.Override(timing)
 }
 
 // AddGroups adds the complete groups in entries, and their spares. The number of a removed group can

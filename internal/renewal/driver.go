@@ -109,13 +109,14 @@ func (d *Driver) visitPlacement(ctx context.Context, id topology.PlacementID, to
 	}
 	state := d.placements[id]
 	if state == nil || state.round != clusterMap.RenewalRound || state.restoreEpoch != clusterMap.RestoreEpoch {
-		state = &placementState{coordinator: coordinator{client: d.options.Client}, round: clusterMap.RenewalRound, restoreEpoch: clusterMap.RestoreEpoch}
+		state = &placementState{coordinator: coordinator{client: d.options.Client, getMap: d.options.Catalog.GetCachedMap}, round: clusterMap.RenewalRound, restoreEpoch: clusterMap.RestoreEpoch}
 		d.placements[id] = state
 	}
 	p := &pass{
 		Driver: d, state: state, config: d.options.Credentials.GetConfig(), id: id, hasBatch: totals.HasBatch, adoptedSequence: d.adoption.Cursors[id],
 		renews: totals.DueCount > 0 && placement.Successor == 0 && !clusterMap.Repair.Paused,
 	}
+	p.renewsRows = p.renews && !clusterMap.HasProtectedShares
 	p.adopts = clusterMap.RestoreEpoch != 0 && p.adoptedSequence < totals.LastSequence
 	if !p.renews && !p.adopts && !p.hasBatch || time.Now().Before(state.nextPassTime) {
 		return

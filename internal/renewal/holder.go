@@ -3,6 +3,7 @@ package renewal
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,24 +16,28 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/repair/throttle"
 	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/store"
-	"github.com/tinmoor/coset/internal/share/store/keytable"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
 const (
-	// requestTimeout limits a catalog request, and the messages of one phase.
+	// requestTimeout limits a catalog request, and one for acknowledgements.
 	requestTimeout = 15 * time.Second
+	// sendTimeout limits the messages of one phase, which wait for the throttle.
+	sendTimeout = time.Minute
 	// phaseTimeout limits a driver's call, which may wait for a seek per segment on a busy disk.
 	phaseTimeout = 2 * time.Minute
 	// runTimeout ends a run whose driver has not called for that long.
 	runTimeout = phaseTimeout + requestTimeout
-	// maxRunCount limits the runs of one server, which has one for each of its placements.
-	maxRunCount = 64
+	// maxPlacementCount limits the placements for which one server keeps a batch or a list of statements. It deals for any.
+	maxPlacementCount = 256
 )
 
 // Options configures a Holder and a Driver.
@@ -43,6 +48,7 @@ type Options struct {
 	Catalog     *catalogclient.Client
 	Store       *store.Store
 	Entropy     entropy.Source
+	Throttle    repair.Throttle
 	Logger      *slog.Logger
 	// IsCoordinator reports whether this server coordinates its group.
 	IsCoordinator func() bool
@@ -54,21 +60,40 @@ type Holder struct {
 	generations generation.Store
 	// statementLists holds the lists that recent acknowledgements have named, by their digests.
 	statementLists *lru.Cache[Hash, []keyrenewal.Statement]
+	series         *lru.Cache[topology.PlacementID, *series]
 
-	// mutex guards runs and their elements. It is not held during a call or a disk operation.
+	// mutex guards runs and each series. It is taken after the mutex of a run.
 	mutex sync.Mutex
 	runs  map[topology.PlacementID]*activeRun
 }
 
+// series is a participant's progress in the runs of one batch.
+type series struct {
+	batch *keyrenewal.Batch
+	// attempt names the partial row files. They hold the rows up to offset, from the runs that rowHash covers.
+	attempt [32]byte
+	offset  int64
+	rowHash segment.RunHash
+	// isWriting is set while a run stores its children, and stays set if that fails.
+	isWriting bool
+}
+
+// activeRun has a mutex that is not held during a call or a disk operation.
 type activeRun struct {
+	sync.Mutex
 	*run
-	expiry *time.Timer
+	series  *series
+	pacer   repair.Pacer
+	expiry  *time.Timer
+	isEnded bool
 }
 
 // NewHolder registers the methods of renewal with options.Server.
 func NewHolder(options Options) *Holder {
 	h := &Holder{options: options, generations: generation.NewStore(options.Store), runs: map[topology.PlacementID]*activeRun{}}
-	h.statementLists, _ = lru.New[Hash, []keyrenewal.Statement](maxRunCount) // It fails only for a length below 1.
+	// lru.New fails only for a length below 1.
+	h.statementLists, _ = lru.New[Hash, []keyrenewal.Statement](maxPlacementCount)
+	h.series, _ = lru.New[topology.PlacementID, *series](maxPlacementCount)
 	PrepareEndpoint.Handle(options.Server, h.handlePrepare)
 	StepEndpoint.Handle(options.Server, h.handleStep)
 	options.Server.Handle(DeliverEndpoint.Method, h.handleDelivery)
@@ -77,173 +102,212 @@ func NewHolder(options Options) *Holder {
 	return h
 }
 
-func (h *Holder) handlePrepare(ctx context.Context, peer *identity.Peer, plan *Plan) (*StepResponse, error) {
-	if err := cmp.Or(peer.RequireServer(), h.options.Store.CheckHealth()); err != nil {
-		return nil, err
+// findSeries returns the series that plan continues, or else a new one. Its first run and that of the key blocks ask two voters for the batch.
+func (h *Holder) findSeries(ctx context.Context, plan *Plan) (*series, error) {
+	previous, _ := h.series.Get(plan.Placement)
+	isContinued := previous != nil && previous.batch.Number == plan.BatchNumber && plan.RowOffset > 0
+	if isContinued && plan.RowLength > 0 {
+		return previous, nil
 	}
-	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	batch, err := h.options.Catalog.GetRenewalBatch(queryContext, plan.Placement)
+	batch, err := h.options.Catalog.GetRenewalBatch(ctx, plan.Placement)
 	if err != nil {
 		return nil, err
 	}
-	valid, err := validatePlan(h.options.Credentials.GetConfig(), plan, batch)
-	if err != nil {
-		return nil, err
+	if isContinued && batch.Number == plan.BatchNumber && !batch.IsDecided {
+		return previous, nil
 	}
-	shareIndex := slices.Index(valid.servers, h.options.Credentials.GetSelf().Server)
-	if !plan.Members.Has(shareIndex) || peer.Server != batch.Coordinator {
-		return nil, newPlanError("this server is no member, or batch %d belongs to %s and not to %s", batch.Number, batch.Coordinator, peer.Server)
-	}
-	parents := make([]byte, len(batch.Parents)*keyBytes)
-	started := newRun(valid, shareIndex, parents)
-	if err = h.readParents(ctx, batch.Parents, parents); err == nil {
-		err = h.addRun(started)
-	}
-	if err != nil {
-		clear(parents)
-		return nil, err
-	}
-	return &StepResponse{Value: valid.computeCommitment(shareIndex, started.nonce)}, nil
+	started := &series{batch: batch}
+	rand.Read(started.attempt[:])
+	return started, nil
 }
 
-// readParents fills symbols, if this server has exactly the decided generation of each segment, verified and closed (rules 1 and 9).
-func (h *Holder) readParents(ctx context.Context, parents []keyrenewal.Statement, symbols []byte) error {
-	if err := h.generations.AcceptDecisions(parents); err != nil {
-		return err
-	}
-	for position := range parents {
-		parent := &parents[position]
-		if err := cmp.Or(ctx.Err(), h.generations.CheckParent(parent)); err != nil {
-			return err
-		}
-		if parent.Decision.Generation.IsOriginal() {
-			h.options.Store.GetQueue().Yield()
-		}
-		keyBlock, isVerified, err := h.generations.ReadKeyBlock(parent.ID, parent.Decision.Generation)
-		copy(symbols[position*keyBytes:], keyBlock[:keyBytes])
-		if clear(keyBlock[:]); err != nil {
-			return err
-		}
-		// The dimension decides what the words hide, so the catalog's does not suffice.
-		if info, _ := h.options.Store.Stat(parent.ID); !isVerified || info.IsOpen || info.Length < parent.ShareLength || info.Descriptor.Dimension != parent.Dimension {
-			return errcode.New(errcode.Precondition, "the share of segment %s is unverified or open, or lacks length %d or dimension %d",
-				parent.ID, parent.ShareLength, parent.Dimension)
-		}
-	}
-	return nil
-}
-
-func (h *Holder) addRun(started *run) error {
+// checkProgress fails unless plan follows exactly the runs that this member has stored (rule 8). claim keeps every other run from doing so.
+func (h *Holder) checkProgress(current *series, plan *Plan, claim bool) error {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if previous := h.runs[started.Placement]; previous != nil {
-		h.endRunLocked(previous)
+	if current.isWriting || current.offset != plan.RowOffset || current.rowHash != plan.RowHash {
+		return errcode.New(errcode.Precondition, "the server has %d bytes of the rows of batch %d; expected %d, from the same runs", current.offset, plan.BatchNumber, plan.RowOffset)
 	}
-	if len(h.runs) >= maxRunCount {
-		return errcode.New(errcode.Overloaded, "the server takes part in %d renewals, which is the limit", len(h.runs))
-	}
-	active := &activeRun{run: started}
-	active.expiry = time.AfterFunc(runTimeout, func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.endRunLocked(active)
-	})
-	h.runs[started.Placement] = active
+	current.isWriting = claim
 	return nil
 }
 
-func (h *Holder) endRunLocked(ended *activeRun) {
+func (h *Holder) handlePrepare(ctx context.Context, peer *identity.Peer, plan *Plan) (*StepResponse, error) {
+	if err := peer.RequireServer(); err != nil {
+		return nil, err
+	}
+	current, err := h.findSeries(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	valid, err := validatePlan(h.options.Credentials.GetConfig(), plan, current.batch)
+	if err != nil {
+		return nil, err
+	}
+	self := h.options.Credentials.GetSelf().Server
+	if peer.Server != current.batch.Coordinator || !slices.Contains(valid.listParticipants(), self) {
+		return nil, newPlanError("this server has no role, or batch %d belongs to %s and not to %s", plan.BatchNumber, current.batch.Coordinator, peer.Server)
+	}
+	if previous, _ := h.series.Peek(plan.Placement); previous != current {
+		if h.series.Add(plan.Placement, current); previous != nil {
+			h.options.Store.DiscardPartialRows(0, func(key store.PartialKey) bool { return key.Attempt == previous.attempt })
+		}
+	}
+	h.replaceRun(plan.Placement, nil)
+	if !h.options.Server.ReserveMemory(valid.getMemoryBytes()) {
+		return nil, errcode.New(errcode.Overloaded, "a run of renewal needs %d bytes of memory_limit", valid.getMemoryBytes())
+	}
+	active := &activeRun{run: newRun(valid, self), series: current, pacer: repair.NewPacer(h.options.Throttle, h.options.Client)}
+	if active.isMember() {
+		if err = h.checkProgress(current, plan, false); err == nil {
+			err = h.readParents(ctx, active)
+		}
+	}
+	active.Lock()
+	active.expiry = time.AfterFunc(runTimeout, func() { h.endRun(active) })
+	active.Unlock()
+	if err != nil {
+		h.endRun(active)
+		return nil, err
+	}
+	h.replaceRun(plan.Placement, active)
+	return &StepResponse{Value: valid.computeCommitment(active.shareIndex, active.nonce)}, nil
+}
+
+// replaceRun ends the placement's run. next may be nil.
+func (h *Holder) replaceRun(placement topology.PlacementID, next *activeRun) {
+	h.mutex.Lock()
+	previous := h.runs[placement]
+	if delete(h.runs, placement); next != nil {
+		h.runs[placement] = next
+	}
+	h.mutex.Unlock()
+	if previous != nil {
+		h.endRun(previous)
+	}
+}
+
+func (h *Holder) findRun(placement topology.PlacementID) (*activeRun, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if active := h.runs[placement]; active != nil {
+		return active, nil
+	}
+	return nil, errcode.New(errcode.NotFound, "no renewal of placement %d is prepared, or it has ended", placement)
+}
+
+func (h *Holder) endRun(ended *activeRun) {
+	ended.Lock()
+	defer ended.Unlock()
+	if ended.isEnded {
+		return
+	}
+	ended.isEnded = true
 	ended.expiry.Stop()
 	ended.clearSecrets()
+	h.options.Server.ReleaseMemory(ended.getMemoryBytes())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.runs[ended.Placement] == ended {
 		delete(h.runs, ended.Placement)
 	}
 }
 
-// stepResult is the response of a phase, and the I/O that must precede it.
+// stepResult is the response of a phase, and what must be sent or stored before it.
 type stepResult struct {
 	StepResponse
 	// messages is indexed by share index.
 	messages [][]byte
-	children []keytable.Block
+	children []byte
 }
 
 func (h *Holder) handleStep(ctx context.Context, peer *identity.Peer, request *StepRequest) (*StepResponse, error) {
-	if err := peer.RequireServer(); err != nil {
+	active, err := h.findRun(request.Placement)
+	if err = cmp.Or(peer.RequireServer(), err); err != nil {
 		return nil, err
 	}
+	if active.job != request.Job || active.batch.Coordinator != peer.Server {
+		return nil, errcode.New(errcode.NotFound, "server %s has prepared no such renewal of placement %d", peer.Server, request.Placement)
+	}
 	var result stepResult
-	defer func() {
-		for _, message := range result.messages {
-			clear(message)
-		}
-		clear(result.children)
-	}()
-	current, err := h.advanceRun(peer.Server, request, &result)
-	switch {
-	case err != nil:
-	case result.children != nil:
-		err = h.generations.StoreChildren(current.batch.Parents, result.children)
-	case result.messages != nil:
-		result.Unreached = h.sendMessages(ctx, current, request.Phase, result.messages)
+	advance := func() error { return active.advancePhase(request, h.options.Entropy, &result) }
+	if request.Phase == Deal || request.Phase == Reveal {
+		err = active.pacer.RunStep(ctx, throttle.Compute, active.parentBytes, advance)
+	} else {
+		err = advance()
+	}
+	if err == nil && result.children != nil {
+		err = h.storeChildren(ctx, active, result.children)
+	} else if err == nil && result.messages != nil {
+		result.Unreached = h.sendMessages(ctx, active, request.Phase, result.messages)
+	}
+	for _, secret := range append(result.messages, result.children) {
+		clear(secret)
+	}
+	if err != nil || request.Phase == Commit || request.Phase == Deal && !active.isMember() {
+		h.endRun(active)
 	}
 	return &result.StepResponse, err
 }
 
-// advanceRun performs the next phase of a run in memory. The run ends with a failure, and with its last phase.
-func (h *Holder) advanceRun(caller topology.ServerID, request *StepRequest, result *stepResult) (_ *run, err error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	active := h.runs[request.Placement]
-	if active == nil || active.job != request.Job || active.batch.Coordinator != caller {
-		return nil, errcode.New(errcode.NotFound, "server %s has prepared no such renewal of placement %d, or it has ended", caller, request.Placement)
-	}
+// advancePhase performs the next phase in memory. After a failure no other follows.
+func (a *activeRun) advancePhase(request *StepRequest, source entropy.Source, result *stepResult) (err error) {
+	a.Lock()
+	defer a.Unlock()
 	switch {
-	case request.Phase != active.nextPhase:
-		err = errcode.New(errcode.Invalid, "the request is for phase %d; expected %d", request.Phase, active.nextPhase)
+	case request.Phase != a.nextPhase || a.nextPhase == phaseCount:
+		err = errcode.New(errcode.Invalid, "the request is for phase %d; expected %d", request.Phase, a.nextPhase)
 	case request.Phase == Bind:
-		err = active.bindCommitments(request.Values)
+		err = a.bindCommitments(request.Values)
 	case request.Phase == Deal:
-		result.messages, err = active.dealWords(h.options.Entropy)
+		result.messages, err = a.dealWords(source)
 	case request.Phase == Reveal:
-		result.Value, err = active.revealNonce()
+		result.Value, err = a.revealNonce()
 	case request.Phase == Project:
 		var projections []byte
-		projections, err = active.computeProjections(request.Values)
-		result.messages = make([][]byte, len(active.servers))
-		for index := range active.Members.All() {
+		projections, err = a.computeProjections(request.Values)
+		result.messages = make([][]byte, len(a.servers))
+		for index := range a.Members.All() {
 			result.messages[index] = projections
 		}
 	default:
-		result.children, err = active.computeChildren()
+		result.children, err = a.takeChildren()
 	}
-	active.expiry.Reset(runTimeout)
-	if active.nextPhase++; err != nil || active.nextPhase == phaseCount {
-		h.endRunLocked(active)
+	if err != nil {
+		a.nextPhase = phaseCount
+		return err
 	}
-	return active.run, err
+	a.nextPhase++
+	a.expiry.Reset(runTimeout)
+	return nil
 }
 
 // sendMessages sends each message only to the member of its index, and returns those that have not accepted theirs.
-func (h *Holder) sendMessages(ctx context.Context, current *run, phase Phase, messages [][]byte) (unreached mrlrc.ShareSet) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+func (h *Holder) sendMessages(ctx context.Context, active *activeRun, phase Phase, messages [][]byte) (unreached mrlrc.ShareSet) {
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
-	delivery, done, pendingCount := &Delivery{Placement: current.Placement, Run: current.id, Phase: phase}, make(chan *transport.Call, len(messages)), 0
-	for index, message := range messages {
-		switch {
-		case message == nil:
-		case index != current.shareIndex:
-			h.options.Client.Go(ctx, current.servers[index], &transport.Call{Request: DeliverEndpoint.NewMessage(delivery, message), Tag: index}, done)
-			pendingCount++
-		case h.receiveMessage(current.servers[index], delivery, message) != nil:
-			unreached.Add(index)
+	var sends sync.WaitGroup
+	errs := make([]error, len(messages))
+	for step := range messages {
+		// No receiver is the first of all senders.
+		index, delivery := (step+int(active.self.Slot)+int(active.self.Group))%len(messages), Delivery{Placement: active.Placement, Run: active.id, Phase: phase}
+		if receiver := active.servers[index]; messages[index] != nil && receiver == active.self {
+			errs[index] = h.receiveFragment(receiver, &delivery, messages[index])
+		} else if messages[index] != nil {
+			sends.Go(func() {
+				errs[index] = active.pacer.SendFragments(ctx, receiver, messages[index], func(offset int, fragment []byte) transport.Message {
+					delivery.Offset = offset
+					return DeliverEndpoint.NewMessage(&delivery, fragment)
+				})
+			})
 		}
 	}
-	for range pendingCount {
-		call := <-done
-		if call.Response.Body.Release(); call.Err != nil {
-			unreached.Add(call.Tag)
+	sends.Wait()
+	for index, err := range errs {
+		if err != nil {
+			unreached.Add(index)
 		}
 	}
 	return unreached
@@ -255,17 +319,17 @@ func (h *Holder) handleDelivery(_ context.Context, request *transport.Request) (
 	defer clear(request.Body)
 	delivery, err := DeliverEndpoint.DecodeRequest(request.Header)
 	if err = cmp.Or(request.Peer.RequireServer(), err); err == nil {
-		err = h.receiveMessage(request.Peer.Server, delivery, request.Body)
+		err = h.receiveFragment(request.Peer.Server, delivery, request.Body)
 	}
 	return transport.Response{Header: emptyHeader}, err
 }
 
-func (h *Holder) receiveMessage(sender topology.ServerID, delivery *Delivery, body []byte) error {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	active := h.runs[delivery.Placement]
-	if active == nil {
-		return errcode.New(errcode.NotFound, "no renewal of placement %d is prepared", delivery.Placement)
+func (h *Holder) receiveFragment(sender topology.ServerID, delivery *Delivery, body []byte) error {
+	active, err := h.findRun(delivery.Placement)
+	if err != nil {
+		return err
 	}
-	return active.receiveMessage(slices.Index(active.servers, sender), delivery, body)
+	active.Lock()
+	defer active.Unlock()
+	return active.receiveFragment(sender, delivery, body)
 }

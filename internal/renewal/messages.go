@@ -1,4 +1,4 @@
-// Package renewal replaces the sharing of each segment's key by a fresh one, without a client and without revealing anything.
+// Package renewal replaces the sharing of each segment's key, or of all its bytes, by a fresh one, without a client and without revealing anything.
 // README.md describes the protocol, and journal/reviews/renewal-proof.md numbers the rules that the comments cite.
 //
 // A Driver on one coordinator per placement selects the batches. Every server runs a Holder, which trusts the signed
@@ -25,11 +25,16 @@ func computeHash(label string, values ...any) Hash {
 
 // Plan names the participants of one run for a placement's batch. A retry needs a new Plan.
 type Plan struct {
-	Placement topology.PlacementID
+	Placement   topology.PlacementID
+	BatchNumber uint64
 	// Members are share indexes that satisfy the write rule. Each is a holder and a verifier.
 	Members mrlrc.ShareSet
-	// Dealers are k of them, of rank k, in the order that the secrecy proof uses.
-	Dealers []int
+	// Dealers are any servers for rows. For key blocks they are k members of rank k, in the order that the secrecy proof uses.
+	Dealers []topology.ServerID
+	// The run renews RowLength bytes of the batch's rows from RowOffset on or, if that is 0, the key blocks.
+	RowOffset, RowLength int64 `cbor:",omitempty"`
+	// RowHash is the ID of the run that has renewed the rows just before RowOffset.
+	RowHash segment.RunHash `cbor:",omitzero"`
 	Nonce   [16]byte
 }
 
@@ -76,6 +81,8 @@ type Delivery struct {
 	Run       Hash
 	// Phase is Deal or Project.
 	Phase Phase
+	// Offset is that of the body in a message that is sent in fragments.
+	Offset int
 }
 
 // AcknowledgeRequest asks which of up to keyrenewal.MaxBatchLength decisions are the receiver's latest, with their generation stored.

@@ -14,11 +14,14 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/wait"
 )
 
-// surveyTimeout is the time after which a silent server counts as holding nothing.
-const surveyTimeout = 5 * time.Second
+const (
+	// surveyTimeout is the time after which a silent server counts as holding nothing.
+	surveyTimeout = 5 * time.Second
+	// maxBatchRowBytes ends a batch, per share index. One segment may exceed it. It bounds the extra space, and the work that a failure loses.
+	maxBatchRowBytes = 128 << 20
+)
 
 var errInterrupted = errors.New("the placement has another coordinator, round or restore epoch, or its renewal is suspended")
 
@@ -29,8 +32,8 @@ type pass struct {
 	state  *placementState
 	config *topology.Config
 	id     topology.PlacementID
-	// renews and adopts select the work. hasBatch means that the catalog may have a batch of the placement.
-	renews, adopts, hasBatch bool
+	// renews, renewsRows and adopts select the work. hasBatch means that the catalog may have a batch of the placement.
+	renews, renewsRows, adopts, hasBatch bool
 	// adoptedSequence is the cursor of adoptionState.
 	adoptedSequence uint64
 	// firstErr is the first reason for which the pass has left work.
@@ -58,9 +61,10 @@ func (p *pass) visitIndex(ctx context.Context, lastSequence uint64) error {
 			cursor = page.Entries[len(page.Entries)-1].Sequence
 		}
 		entries := slices.DeleteFunc(page.Entries, func(entry catalog.IndexEntry) bool {
-			return (!p.renews || !entry.IsDue) && (!p.adopts || entry.Sequence <= p.adoptedSequence || entry.Descriptor.UploadEpoch >= p.state.restoreEpoch)
+			return (!p.renews || !entry.IsKeyDue && !entry.AreRowsDue) && (!p.adopts || entry.Sequence <= p.adoptedSequence || entry.Descriptor.UploadEpoch >= p.state.restoreEpoch)
 		})
-		for chunk := range slices.Chunk(entries, keyrenewal.MaxBatchLength) {
+		for len(entries) > 0 {
+			chunk := p.takeChunk(&entries)
 			isDecided, err := p.visitChunk(ctx, chunk)
 			if isAdopted = isAdopted && isDecided; err != nil {
 				return err
@@ -76,16 +80,35 @@ func (p *pass) visitIndex(ctx context.Context, lastSequence uint64) error {
 	return p.firstErr
 }
 
+// takeChunk removes the first of entries, few enough for one batch.
+func (p *pass) takeChunk(entries *[]catalog.IndexEntry) (chunk []catalog.IndexEntry) {
+	count, rowBytes := 0, int64(0)
+	for ; count < min(len(*entries), keyrenewal.MaxBatchLength) && rowBytes < maxBatchRowBytes; count++ {
+		if entry := &(*entries)[count]; p.renewsRows && entry.AreRowsDue {
+			rowBytes += entry.ShareLength
+		}
+	}
+	chunk, *entries = (*entries)[:count], (*entries)[count:]
+	return chunk
+}
+
 func callCatalog[Value any](ctx context.Context, call func(context.Context) (Value, error)) (Value, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	return call(ctx)
 }
 
-func (p *pass) mutateCatalog(ctx context.Context, mutate func(context.Context, topology.PlacementID, []segment.ID) error, ids []segment.ID) error {
+func (p *pass) decideGenerations(ctx context.Context, ids []segment.ID) error {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	return mutate(ctx, p.id, ids)
+	return p.options.Catalog.DecideGenerations(ctx, p.id, ids)
+}
+
+// startBatch only ends the previous batch if ids is empty.
+func (p *pass) startBatch(ctx context.Context, ids []segment.ID, renewsRows bool) error {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return p.options.Catalog.StartRenewalBatch(ctx, keyrenewal.StartRequest{Placement: p.id, Segments: ids, RenewsRows: renewsRows})
 }
 
 func (p *pass) fetchDecisions(ctx context.Context, ids []segment.ID) ([]keyrenewal.Statement, error) {
@@ -144,9 +167,11 @@ func (p *pass) visitChunk(ctx context.Context, entries []catalog.IndexEntry) (is
 		if selected, isLost := held.SelectGeneration(p.config, statement); selected != statement.Decision.Generation ||
 			isLost && !p.config.SatisfiesWriteRule(answered, statement.Dimension) {
 			isDecided, p.firstErr = false, cmp.Or(p.firstErr, fmt.Errorf("too few holders of segment %s answer with its decided generation", statement.ID))
-		} else if p.renews && entries[position].IsDue {
-			key := batchKey{statement.Dimension, findCandidates(held, statement.Decision.Generation)}
+		} else if entry := &entries[position]; p.renews && (entry.IsKeyDue || entry.AreRowsDue && p.renewsRows) {
+			key := batchKey{statement.Dimension, findCandidates(held, statement.Decision.Generation), entry.AreRowsDue && p.renewsRows}
 			groups[key] = append(groups[key], statement.ID)
+		} else if p.renews && entry.AreRowsDue {
+			p.firstErr = cmp.Or(p.firstErr, errors.New("after a restore, rows are renewed only after coset admin release-lost-shares"))
 		}
 	}
 	for key, ids := range groups {
@@ -161,6 +186,7 @@ func (p *pass) visitChunk(ctx context.Context, entries []catalog.IndexEntry) (is
 type batchKey struct {
 	dimension  int
 	candidates mrlrc.ShareSet
+	renewsRows bool
 }
 
 // findCandidates returns the share indexes that would accept a run from parent.
@@ -168,7 +194,7 @@ func findCandidates(held *survey.Holdings, parent segment.Generation) mrlrc.Shar
 	candidates := held.Find(parent).Verified.Subtract(held.Open).Subtract(held.Ahead)
 	for _, other := range held.Generations {
 		if other.Generation != parent {
-			candidates = candidates.Subtract(other.Holders)
+			candidates = candidates.Subtract(other.KeyHolders)
 		}
 	}
 	return candidates
@@ -188,7 +214,7 @@ func (p *pass) settleLeftovers(ctx context.Context, statements []keyrenewal.Stat
 		}
 	}
 	if len(undecided) > 0 {
-		if err := p.mutateCatalog(ctx, p.options.Catalog.DecideGenerations, undecided); err != nil {
+		if err := p.decideGenerations(ctx, undecided); err != nil {
 			return false, err
 		}
 	}
@@ -206,8 +232,7 @@ func (p *pass) renewSegments(ctx context.Context, key batchKey, ids []segment.ID
 	}
 	runErr := errRejected
 	for attemptCount := 0; errors.Is(runErr, errRejected) && attemptCount <= p.config.Shape.GroupSize; attemptCount++ {
-		startTime := time.Now()
-		if err := p.mutateCatalog(ctx, p.options.Catalog.StartRenewalBatch, ids); err != nil {
+		if err := p.startBatch(ctx, ids, key.renewsRows); err != nil {
 			return err
 		}
 		batch, err := p.fetchBatch(ctx)
@@ -215,8 +240,7 @@ func (p *pass) renewSegments(ctx context.Context, key batchKey, ids []segment.ID
 			return err
 		}
 		p.hasBatch, runErr = true, p.state.runBatch(ctx, p.id, batch, key.candidates)
-		// The pause leaves the members' links and disks to clients for half of the time.
-		if err := cmp.Or(p.finishBatch(ctx), wait.Sleep(ctx, time.Since(startTime))); err != nil {
+		if err := p.finishBatch(ctx); err != nil {
 			return err
 		}
 	}
@@ -236,13 +260,13 @@ func (p *pass) finishBatch(ctx context.Context) error {
 	}
 	ids := keyrenewal.ListIDs(batch.Parents)
 	if !batch.IsDecided {
-		err = p.mutateCatalog(ctx, p.options.Catalog.DecideGenerations, ids)
+		err = p.decideGenerations(ctx, ids)
 	}
 	if err == nil {
 		err = p.eraseRejected(ctx, ids)
 	}
 	if err == nil {
-		err = p.mutateCatalog(ctx, p.options.Catalog.StartRenewalBatch, nil)
+		err = p.startBatch(ctx, nil, false)
 	}
 	p.hasBatch = err != nil
 	return err

@@ -2,16 +2,26 @@ package renewal
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-const progressPollInterval = 500 * time.Millisecond
+const (
+	progressPollInterval = 500 * time.Millisecond
+	// maxBatchDuration is the further time for which a batch counts as progress.
+	maxBatchDuration = 30 * time.Minute
+)
+
+func hasBatch(status *catalog.Status) bool {
+	return slices.ContainsFunc(status.Map.Placements, func(placement topology.Placement) bool { return status.Placements[placement.ID].HasBatch })
+}
 
 // RenewAll starts a round and waits for its end. It calls reportProgress with each new number of due segments, and fails with
 // errcode.ErrUnavailable if timeout passes without one. The round continues in any case.
@@ -37,9 +47,9 @@ func RenewAll(ctx context.Context, client *catalogclient.Client, request keyrene
 		case status.CountDueSegments() != dueCount:
 			dueCount, deadline = status.CountDueSegments(), time.Now().Add(timeout)
 			reportProgress(dueCount)
-		case time.Now().After(deadline):
+		case time.Now().After(deadline) && (!hasBatch(status) || time.Since(deadline) > maxBatchDuration):
 			return errcode.New(errcode.Unavailable, "the renewal has made no progress for %s, with %d segments left, and continues in the background; "+
-				"it waits for uploads, moves and a paused repair, and needs enough servers for a write, so check coset status", timeout, dueCount)
+				"it waits for uploads, moves, a paused repair and release-lost-shares, and needs enough servers for a write, so check coset status", timeout, dueCount)
 		}
 	}
 	return err

@@ -2,8 +2,6 @@ package renewal
 
 import (
 	"crypto/rand"
-	"encoding/binary"
-	"encoding/hex"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/coding/entropy"
@@ -11,127 +9,172 @@ import (
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
-	"github.com/tinmoor/coset/internal/share/store/keytable"
+	"github.com/tinmoor/coset/internal/repair"
+	"github.com/tinmoor/coset/internal/share/store/byterange"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
-// A dealer's message is its symbols of a word of C(k-1) for each key symbol, then of the subcode mask, and then of the parent mask.
+// A dealer's message is its symbols of words of the subcode, then of the subcode mask, and then of the parent mask.
 // A member's projections are those of the added words and of the parents, each under its mask.
 const (
-	keyBytes = segment.KeyBlockSize - segment.FingerprintSize
-	// weightVectorCount is the number of independent projections. A wrong word passes each with probability 2^-64.
-	weightVectorCount = 2
-	maskBytes         = weightVectorCount * gf64.SymbolSize
-	projectionBytes   = 2 * maskBytes
+	keyBytes        = segment.KeyBlockSize - segment.FingerprintSize
+	maskBytes       = repair.MaskBytes
+	projectionBytes = 2 * maskBytes
+	// maxFragmentGapCount limits the disjoint ranges of a message that is still incomplete.
+	maxFragmentGapCount = 64
 )
 
-// run is one member's state of one run. It performs no I/O, and is not safe for concurrent use.
+// message is what a member has received from one sender in one phase.
+type message struct {
+	bytes    []byte
+	received []byterange.Range
+}
+
+// run is one participant's state of one run. It performs no I/O, and is not safe for concurrent use.
 type run struct {
 	*validPlan
+	self topology.ServerID
+	// shareIndex is -1 for a dealer that is no member.
 	shareIndex int
 	nextPhase  Phase
 	nonce      Hash
 	// commitments and id are set by Bind.
 	commitments []Hash
 	id          Hash
-	// parents holds the key symbols of each segment, and sum the sum of the dealers' messages. Neither changes after Reveal.
-	parents, sum []byte
-	// projections is indexed by share index.
-	projections [][]byte
-	senders     [phaseCount]mrlrc.ShareSet
+	// parents holds the key symbols of each segment, or the range of rows.
+	parents []byte
+	// inboxes has a message for each sender that this member expects in Deal and in Project.
+	inboxes [phaseCount]map[topology.ServerID]*message
+	// added and masks are set by Reveal, and never change.
+	added []byte
+	masks [projectionBytes]byte
 }
 
-// newRun takes the ownership of parents.
-func newRun(plan *validPlan, shareIndex int, parents []byte) *run {
-	r := &run{
-		validPlan: plan, shareIndex: shareIndex, parents: parents, sum: make([]byte, len(parents)+projectionBytes),
-		projections: make([][]byte, len(plan.servers)),
+// newRun returns a run whose parents the caller fills.
+func newRun(plan *validPlan, self topology.ServerID) *run {
+	r := &run{validPlan: plan, self: self, shareIndex: slices.Index(plan.servers, self)}
+	if !plan.Members.Has(r.shareIndex) {
+		r.shareIndex = -1
+		return r
 	}
 	rand.Read(r.nonce[:])
+	r.parents, r.inboxes[Deal], r.inboxes[Project] = make([]byte, plan.parentBytes), map[topology.ServerID]*message{}, map[topology.ServerID]*message{}
+	for position, dealer := range plan.Dealers {
+		if plan.isReceiver(position, r.shareIndex) {
+			r.inboxes[Deal][dealer] = &message{bytes: make([]byte, plan.wordBytes+projectionBytes)}
+		}
+	}
+	for _, member := range plan.listServers(plan.Members) {
+		r.inboxes[Project][member] = &message{bytes: make([]byte, projectionBytes)}
+	}
 	return r
 }
 
-// bindCommitments requires this member's own among them, so that its nonce makes the run ID new and the challenge unpredictable.
+func (r *run) isMember() bool { return r.shareIndex >= 0 }
+
+// bindCommitments requires a member's own among them, so that its nonce makes the run ID new and the challenge unpredictable.
 func (r *run) bindCommitments(commitments []Hash) error {
-	position := slices.Index(r.Members.ListIndexes(), r.shareIndex)
-	if len(commitments) != r.Members.Count() || commitments[position] != r.computeCommitment(r.shareIndex, r.nonce) {
-		return errcode.New(errcode.Invalid, "the %d commitments are not %d, or lack that of share index %d", len(commitments), r.Members.Count(), r.shareIndex)
+	if len(commitments) != r.Members.Count() ||
+		r.isMember() && commitments[slices.Index(r.Members.ListIndexes(), r.shareIndex)] != r.computeCommitment(r.shareIndex, r.nonce) {
+		return errcode.New(errcode.Invalid, "the %d commitments are not %d, or lack that of %s", len(commitments), r.Members.Count(), r.self)
 	}
-	r.commitments, r.id = commitments, computeHash("coset renewal run v1", r.job, commitments)
+	r.commitments, r.id = commitments, r.computeRunID(commitments)
 	return nil
 }
 
-// dealWords returns this member's message for each share index, or nil where it sends none (rules 3 and 5).
+// dealWords returns this participant's message for each share index, or nil where it sends none (rules 3 to 5). It uses only the plan.
 func (r *run) dealWords(source entropy.Source) (messages [][]byte, err error) {
 	messages = make([][]byte, len(r.servers))
-	position := slices.Index(r.Dealers, r.shareIndex)
+	position := slices.Index(r.Dealers, r.self)
 	if position < 0 {
 		return messages, nil
 	}
 	subcodeWords, codeWords := make([][]byte, len(messages)), make([][]byte, len(messages))
 	for index := range r.Members.All() {
-		messages[index] = make([]byte, len(r.sum))
-		subcodeWords[index], codeWords[index] = messages[index][:len(r.sum)-maskBytes], messages[index][len(r.sum)-maskBytes:]
+		messages[index] = make([]byte, r.wordBytes+projectionBytes)
+		subcodeWords[index], codeWords[index] = messages[index][:r.wordBytes+maskBytes], messages[index][r.wordBytes+maskBytes:]
 	}
-	// All dealers but the first are an information set of the subcode.
-	if err = r.drawWords(r.subcode, subcodeWords, r.Dealers[1:], position, source); err == nil {
-		err = r.drawWords(r.code, codeWords, r.Dealers, position+1, source)
+	// All dealers of key blocks but the first are an information set of the subcode.
+	if r.isForRows() {
+		if err = r.subcode.NewSampler(r.Members).Sample(selectWords(subcodeWords, r.Members.ListIndexes()), source); err == nil {
+			err = r.code.NewSampler(r.Members).Sample(selectWords(codeWords, r.Members.ListIndexes()), source)
+		}
+	} else if err = r.drawKeyWords(r.subcode, subcodeWords, r.dealerIndexes[1:], position, source); err == nil {
+		err = r.drawKeyWords(r.code, codeWords, r.dealerIndexes, position+1, source)
 	}
-	for _, later := range r.Dealers[position+1:] {
-		messages[later] = nil
+	for index := range messages {
+		if !r.isReceiver(position, index) {
+			messages[index] = nil
+		}
 	}
 	return messages, err
 }
 
-// drawWords fills words, which are zeros, with uniform words of code that are zero at all but the first freeCount indexes of basis.
-func (r *run) drawWords(code *mrlrc.Code, words [][]byte, basis []int, freeCount int, source entropy.Source) error {
-	selectWords := func(indexes []int) (selected [][]byte) {
-		for _, index := range indexes {
-			selected = append(selected, words[index])
-		}
-		return selected
+func selectWords(words [][]byte, indexes []int) (selected [][]byte) {
+	for _, index := range indexes {
+		selected = append(selected, words[index])
 	}
+	return selected
+}
+
+// drawKeyWords fills words, which are zeros, with uniform words of code that are zero at all but the first freeCount indexes of basis.
+func (r *run) drawKeyWords(code *mrlrc.Code, words [][]byte, basis []int, freeCount int, source entropy.Source) error {
 	basisSet := mrlrc.NewShareSet(basis...)
 	dependent := r.Members.Subtract(basisSet)
 	matrix, err := code.GetRepairMatrix(basisSet, dependent)
 	if err == nil {
-		err = entropy.FillBuffers(source, selectWords(basis[:freeCount]))
+		err = entropy.FillBuffers(source, selectWords(words, basis[:freeCount]))
 	}
 	if err == nil {
-		matrix.Apply(selectWords(dependent.ListIndexes()), selectWords(basisSet.ListIndexes()))
+		matrix.Apply(selectWords(words, dependent.ListIndexes()), selectWords(words, basisSet.ListIndexes()))
 	}
 	return err
 }
 
-// receiveMessage takes one message of each expected sender, under this member's own run ID.
-func (r *run) receiveMessage(sender int, delivery *Delivery, body []byte) error {
-	expectedLength := projectionBytes
-	if delivery.Phase == Deal {
-		expectedLength = len(r.sum)
+// receiveFragment takes each byte of each expected message once, under this member's own run ID.
+func (r *run) receiveFragment(sender topology.ServerID, delivery *Delivery, body []byte) error {
+	var target *message
+	if r.nextPhase != Bind && delivery.Run == r.id && delivery.Phase < phaseCount {
+		target = r.inboxes[delivery.Phase][sender]
 	}
-	if r.nextPhase == Bind || delivery.Run != r.id || delivery.Phase != Deal && delivery.Phase != Project || len(body) != expectedLength ||
-		!r.listSenders(r.shareIndex, delivery.Phase).Has(sender) || r.senders[delivery.Phase].Has(sender) {
-		return errcode.New(errcode.Invalid, "a message of %d bytes in phase %d from share index %d is repeated, or not part of the run", len(body), delivery.Phase, sender)
+	added := byterange.New(int64(delivery.Offset), int64(delivery.Offset)+int64(len(body)))
+	if target == nil || added.Start < 0 || added.IsEmpty() || added.End > int64(len(target.bytes)) || len(target.received) >= maxFragmentGapCount ||
+		byterange.FindFirstGap(target.received, added) != added {
+		return errcode.New(errcode.Invalid, "%d bytes at offset %d in phase %d from %s are repeated, or not part of the run", len(body), delivery.Offset, delivery.Phase, sender)
 	}
-	if r.senders[delivery.Phase].Add(sender); delivery.Phase == Deal {
-		gf64.Add(r.sum, body)
-	} else {
-		r.projections[sender] = slices.Clone(body)
+	copy(target.bytes[added.Start:], body)
+	target.received = byterange.Add(target.received, added)
+	return nil
+}
+
+func (r *run) checkInbox(phase Phase) error {
+	if !r.isMember() {
+		return errcode.New(errcode.Invalid, "server %s is no member of the run", r.self)
+	}
+	for sender, expected := range r.inboxes[phase] {
+		if byterange.GetPrefixLength(expected.received) < int64(len(expected.bytes)) {
+			return errcode.New(errcode.Unavailable, "the message of phase %d from %s is missing", phase, sender)
+		}
 	}
 	return nil
 }
 
-func (r *run) checkSenders(phase Phase) error {
-	if missing := r.listSenders(r.shareIndex, phase).Subtract(r.senders[phase]); !missing.IsEmpty() {
-		return errcode.New(errcode.Unavailable, "the messages of phase %d from the share indexes %v are missing", phase, missing)
-	}
-	return nil
-}
-
-// revealNonce fails until all symbols are fixed: a dealer that knew the challenge could choose a mask that cancels an error (rule 7).
+// revealNonce first fixes the added words and the masks: a dealer that knew the challenge could choose a mask that cancels an error (rule 7).
 func (r *run) revealNonce() (Hash, error) {
-	if err := r.checkSenders(Deal); err != nil {
+	if err := r.checkInbox(Deal); err != nil {
 		return Hash{}, err
 	}
+	words, zeros := make([][]byte, len(r.Dealers)), make([]byte, r.wordBytes)
+	for position, dealer := range r.Dealers {
+		words[position] = zeros
+		if dealt := r.inboxes[Deal][dealer]; dealt != nil {
+			words[position] = dealt.bytes[:r.wordBytes]
+			gf64.Add(r.masks[:], dealt.bytes[r.wordBytes:])
+		}
+	}
+	r.added = make([]byte, r.extractor.GetRowCount()*r.wordBytes)
+	r.extractor.Apply(slices.Collect(slices.Chunk(r.added, r.wordBytes)), words)
+	r.clearInbox(Deal)
 	return r.nonce, nil
 }
 
@@ -145,49 +188,45 @@ func (r *run) computeProjections(nonces []Hash) ([]byte, error) {
 			return nil, errcode.New(errcode.Invalid, "the nonce of share index %d does not match its commitment", index)
 		}
 	}
-	challenge, symbolCount := computeHash("coset renewal challenge v1", r.id, nonces), len(r.parents)/gf64.SymbolSize
-	weights := gf64.DeriveConstants("coset renewal weights v1 "+hex.EncodeToString(challenge[:]), weightVectorCount*symbolCount)
-	projections := make([]byte, 0, projectionBytes)
-	for _, symbols := range [][]byte{r.sum[:len(r.parents)], r.parents} {
-		for vector := range slices.Chunk(weights, symbolCount) {
-			projections = binary.LittleEndian.AppendUint64(projections, gf64.Dot(vector, symbols))
-		}
-	}
-	gf64.Add(projections, r.sum[len(r.parents):])
+	challenge, projections := computeHash("coset renewal challenge v1", r.id, nonces), slices.Clone(r.masks[:])
+	repair.AddProjections(challenge, projections[:maskBytes], r.added[:len(r.parents)])
+	repair.AddProjections(challenge, projections[maskBytes:], r.parents)
 	return projections, nil
 }
 
-// computeChildren returns the sums of the parents and the added words, if the projections of all members show that the added words are
-// in C(k-1) and the parents in C(k). Otherwise it returns errcode.ErrCorrupt.
-func (r *run) computeChildren() ([]keytable.Block, error) {
-	if err := r.checkSenders(Project); err != nil {
+// takeChildren returns the sums of the parents and the added words, if the projections of all members show that the added words are
+// in the subcode and the parents in C(k). Otherwise it returns errcode.ErrCorrupt. The caller clears the result, and sets its fingerprints.
+func (r *run) takeChildren() (children []byte, err error) {
+	if err := r.checkInbox(Project); err != nil {
 		return nil, err
 	}
 	for part, code := range []*mrlrc.Code{r.subcode, r.code} {
-		word := make([][]byte, len(r.projections))
+		word := make([][]byte, len(r.servers))
 		for index := range r.Members.All() {
-			word[index] = r.projections[index][part*maskBytes:][:maskBytes]
+			word[index] = r.inboxes[Project][r.servers[index]].bytes[part*maskBytes:][:maskBytes]
 		}
 		if !segment.IsCodeword(code, word, r.Members, nil, mrlrc.ShareSet{}) {
 			return nil, errcode.New(errcode.Corrupt, "the members' projections are not a word of C(%d)", code.GetDimension())
 		}
 	}
-	children := make([]keytable.Block, len(r.batch.Parents))
-	for position, parent := range r.batch.Parents {
-		child := &children[position]
-		child.Generation = segment.Generation{Number: r.batch.Number, KeyHash: r.id, RowHash: parent.Decision.Generation.RowHash}
-		copy(child.Bytes[:keyBytes], r.parents[position*keyBytes:])
-		gf64.Add(child.Bytes[:keyBytes], r.sum[position*keyBytes:][:keyBytes])
-		if err := segment.WriteFingerprints(r.code, parent.ID, r.shareIndex, 0, child.Bytes[:]); err != nil {
-			return nil, err
-		}
-	}
+	children, r.parents = r.parents, nil
+	gf64.Add(children, r.added[:len(children)])
 	return children, nil
+}
+
+func (r *run) clearInbox(phase Phase) {
+	for _, received := range r.inboxes[phase] {
+		clear(received.bytes)
+	}
+	r.inboxes[phase] = nil
 }
 
 // clearSecrets ends the run.
 func (r *run) clearSecrets() {
 	clear(r.parents)
-	clear(r.sum)
-	r.nextPhase, r.senders = phaseCount, [phaseCount]mrlrc.ShareSet{Deal: r.Members, Project: r.Members}
+	clear(r.added)
+	clear(r.masks[:])
+	r.clearInbox(Deal)
+	r.clearInbox(Project)
+	r.nextPhase = phaseCount
 }

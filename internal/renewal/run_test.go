@@ -17,186 +17,241 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-const segmentCount = 3
-
-// testRun is one run among all members, without I/O.
+// testRun is one run among all participants, without I/O.
 type testRun struct {
 	t      *testing.T
 	config *topology.Config
 	plan   *validPlan
-	keys   []byte
-	// parents and members are indexed by share index.
-	parents [][]byte
-	members []*run
+	// secretCode encodes secrets as parents, which is indexed by share index.
+	secretCode       *mrlrc.Code
+	secrets, parents [][]byte
+	participants     map[topology.ServerID]*run
 }
 
-func newBatch(segmentCount, dimension int) *keyrenewal.Batch {
-	batch := &keyrenewal.Batch{Number: 9, Groups: []topology.GroupID{0, 1, 2, 3, 4}}
+// newBatch returns a batch that renews rows unless rowBytes is 0.
+func newBatch(segmentCount, dimension int, rowBytes int64) *keyrenewal.Batch {
+	batch := &keyrenewal.Batch{Number: 9, Groups: []topology.GroupID{0, 1, 2, 3, 4}, RenewsRows: rowBytes > 0}
 	for index := range segmentCount {
-		batch.Parents = append(batch.Parents, keyrenewal.Statement{ID: segment.ID{byte(index + 1)}, Placement: 1, Dimension: dimension})
+		batch.Parents = append(batch.Parents, keyrenewal.Statement{
+			ID: segment.ID{byte(index + 1)}, Placement: 1, Dimension: dimension, ShareLength: segment.KeyBlockSize + max(rowBytes, 16),
+		})
 	}
 	return batch
 }
 
-func newTestRun(t *testing.T, config *topology.Config, segmentCount, dimension int, absent ...int) *testRun {
-	r := &testRun{t: t, config: config, keys: make([]byte, segmentCount*keyBytes)}
-	members := r.config.Shape.GetAllShares().Subtract(mrlrc.NewShareSet(absent...))
-	var err error
-	r.plan, err = validatePlan(r.config, newPlan(r.config.Shape, 1, members, dimension), newBatch(segmentCount, dimension))
+func newPlan(config *topology.Config, batch *keyrenewal.Batch, absent ...int) *Plan {
+	clusterMap := &topology.Map{}
+	for _, group := range config.Groups {
+		clusterMap.Groups = append(clusterMap.Groups, topology.GroupStatus{ID: group.ID, Servers: slices.Repeat([]topology.ServerStatus{{Up: true}}, config.Shape.GroupSize)})
+	}
+	c := &coordinator{getMap: func() *topology.Map { return clusterMap }}
+	return c.completePlan(config, Plan{Placement: 1, BatchNumber: batch.Number, Members: config.Shape.GetAllShares().Subtract(mrlrc.NewShareSet(absent...))}, batch)
+}
+
+func newTestRun(t *testing.T, config *topology.Config, batch *keyrenewal.Batch, plan *Plan) *testRun {
+	valid, err := validatePlan(config, plan, batch)
 	require.NoError(t, err)
-	rand.Read(r.keys)
-	r.parents = r.encodeKeys(r.keys)
+	r := &testRun{t: t, config: config, plan: valid, secretCode: valid.code}
+	if !batch.RenewsRows {
+		r.secretCode = valid.code.GetKeyCode()
+	}
+	r.secrets, r.parents = r.encodeRandomSecrets()
 	return r
 }
 
-func (r *testRun) encodeKeys(keys []byte) (shares [][]byte) {
-	for range r.config.CountShares() {
-		shares = append(shares, make([]byte, len(keys)))
-	}
-	require.NoError(r.t, r.plan.code.GetKeyCode().EncodeInformation(shares, [][]byte{keys}, entropy.New(nil)))
-	r.plan.code.EncodeParities(shares)
-	return shares
+func allocateBuffers(count, length int) [][]byte {
+	return slices.Collect(slices.Chunk(make([]byte, count*length), length))
 }
 
-// exchange delivers the messages of each member in phase.
-func (r *testRun) exchange(phase Phase, getMessages func(sender *run) [][]byte) {
-	for index := range r.plan.Members.All() {
-		for receiver, message := range getMessages(r.members[index]) {
-			if message != nil && r.plan.Members.Has(receiver) {
-				require.NoError(r.t, r.members[receiver].receiveMessage(index, &Delivery{Run: r.members[index].id, Phase: phase}, message))
+func (r *testRun) encodeRandomSecrets() (secrets, shares [][]byte) {
+	secrets, shares = allocateBuffers(r.secretCode.GetDataCount(), r.plan.parentBytes), allocateBuffers(r.config.CountShares(), r.plan.parentBytes)
+	for _, secret := range secrets {
+		rand.Read(secret)
+	}
+	require.NoError(r.t, r.secretCode.EncodeInformation(shares, secrets, entropy.New(nil)))
+	r.secretCode.EncodeParities(shares)
+	return secrets, shares
+}
+
+func (r *testRun) getMember(shareIndex int) *run { return r.participants[r.plan.servers[shareIndex]] }
+
+// exchange delivers the messages of each of senders in phase, in two fragments that arrive in reverse order.
+func (r *testRun) exchange(phase Phase, senders []topology.ServerID, getMessages func(sender *run) [][]byte) {
+	for _, sender := range senders {
+		for index, message := range getMessages(r.participants[sender]) {
+			if message != nil && r.plan.Members.Has(index) {
+				id := r.participants[sender].id
+				require.NoError(r.t, r.getMember(index).receiveFragment(sender, &Delivery{Run: id, Phase: phase, Offset: 5}, message[5:]))
+				require.NoError(r.t, r.getMember(index).receiveFragment(sender, &Delivery{Run: id, Phase: phase}, message[:5]))
 			}
 		}
 	}
 }
 
-func (r *testRun) bindMembers(changes ...func(*run)) {
-	r.members = make([]*run, len(r.parents))
+// bindParticipants gives all members one nonce if hasFixedNonces.
+func (r *testRun) bindParticipants(hasFixedNonces bool) {
+	r.participants = map[topology.ServerID]*run{}
 	var commitments []Hash
-	for index := range r.plan.Members.All() {
-		r.members[index] = newRun(r.plan, index, slices.Clone(r.parents[index]))
-		for _, change := range changes {
-			change(r.members[index])
+	for _, server := range r.plan.listParticipants() {
+		started := newRun(r.plan, server)
+		if r.participants[server] = started; hasFixedNonces {
+			started.nonce = Hash{}
 		}
-		commitments = append(commitments, r.plan.computeCommitment(index, r.members[index].nonce))
+		if started.isMember() {
+			copy(started.parents, r.parents[started.shareIndex])
+			commitments = append(commitments, r.plan.computeCommitment(started.shareIndex, started.nonce))
+		}
 	}
-	for index := range r.plan.Members.All() {
-		require.NoError(r.t, r.members[index].bindCommitments(commitments))
-		r.members[index].nextPhase = Deal
+	for _, started := range r.participants {
+		require.NoError(r.t, started.bindCommitments(commitments))
+		started.nextPhase = Deal
 	}
 }
 
-// execute returns the key symbols of the children of the members that accept the run. lie may change the messages of the last dealer.
-func (r *testRun) execute(lie func(messages [][]byte)) (children [][]byte) {
-	r.bindMembers()
-	r.exchange(Deal, func(sender *run) [][]byte {
+// execute returns the children of the members that accept the run. observe may read or change every message.
+func (r *testRun) execute(hasFixedNonces bool, observe func(sender *run, phase Phase, messages [][]byte)) (children [][]byte) {
+	r.bindParticipants(hasFixedNonces)
+	r.exchange(Deal, r.plan.Dealers, func(sender *run) [][]byte {
 		messages, err := sender.dealWords(entropy.New(nil))
 		require.NoError(r.t, err)
-		if lie != nil && sender.shareIndex == r.plan.Dealers[len(r.plan.Dealers)-1] {
-			lie(messages)
-		}
+		observe(sender, Deal, messages)
 		return messages
 	})
 	var nonces []Hash
 	for index := range r.plan.Members.All() {
-		nonce, err := r.members[index].revealNonce()
+		nonce, err := r.getMember(index).revealNonce()
 		require.NoError(r.t, err)
 		nonces = append(nonces, nonce)
 	}
-	r.exchange(Project, func(sender *run) [][]byte {
+	r.exchange(Project, r.plan.listServers(r.plan.Members), func(sender *run) [][]byte {
 		projections, err := sender.computeProjections(nonces)
 		require.NoError(r.t, err)
-		return slices.Repeat([][]byte{projections}, len(r.members))
+		observe(sender, Project, [][]byte{projections})
+		return slices.Repeat([][]byte{projections}, len(r.parents))
 	})
-	children = make([][]byte, len(r.members))
+	children = make([][]byte, len(r.parents))
 	for index := range r.plan.Members.All() {
-		blocks, err := r.members[index].computeChildren()
+		var err error
+		children[index], err = r.getMember(index).takeChildren()
 		require.True(r.t, err == nil || errcode.GetCode(err) == errcode.Corrupt, "%v", err)
-		for position, block := range blocks {
-			require.NoError(r.t, segment.VerifyBlocks(r.plan.code, r.plan.batch.Parents[position].ID, index, 0, block.Bytes[:]))
-			require.Equal(r.t, segment.Generation{Number: 9, KeyHash: r.members[index].id}, block.Generation)
-			children[index] = append(children[index], block.Bytes[:keyBytes]...)
-		}
 	}
 	return children
 }
 
-func TestChildrenAreAnotherSharingOfTheSameKeys(t *testing.T) {
-	for dimension, absent := range map[int][]int{54: {0, 29, 33}, 40: {60, 61, 62, 63, 64, 65, 66, 67, 68, 69, 70, 71, 72, 73, 74}} {
-		r := newTestRun(t, identitytest.NewConfig(5), segmentCount, dimension, absent...)
-		children := r.execute(nil)
-		require.True(t, segment.IsCodeword(r.plan.code, children, r.plan.Members, nil, mrlrc.ShareSet{}))
-		decoder, err := r.plan.code.GetKeyCode().NewDecoder(r.plan.Members)
-		require.NoError(t, err)
-		decoded := make([]byte, len(r.keys))
-		decoder.Decode([][]byte{decoded}, children)
-		require.Equal(t, r.keys, decoded)
-		for index := range r.plan.Members.All() {
-			require.NotEqual(t, r.parents[index], children[index])
+func ignoreMessages(*run, Phase, [][]byte) {}
+
+func TestChildrenAreAnotherSharingOfTheSameSecrets(t *testing.T) {
+	for _, rowBytes := range []int64{0, 1024 + 48} {
+		for groupCount, dimension := range map[int]int{5: 54, 6: 40, 20: 54, 40: 54} {
+			config, batch := identitytest.NewConfig(groupCount), newBatch(3, dimension, rowBytes)
+			r := newTestRun(t, config, batch, newPlan(config, batch, 0, 29, 33))
+			children := r.execute(false, ignoreMessages)
+			require.True(t, segment.IsCodeword(r.plan.code, children, r.plan.Members, nil, mrlrc.ShareSet{}))
+			decoder, err := r.secretCode.NewDecoder(r.plan.Members)
+			require.NoError(t, err)
+			decoded := allocateBuffers(len(r.secrets), r.plan.parentBytes)
+			decoder.Decode(decoded, children)
+			require.Equal(t, r.secrets, decoded)
+			for index := range r.plan.Members.All() {
+				for offset := 0; offset < r.plan.parentBytes; offset += gf64.SymbolSize {
+					require.NotEqual(t, [8]byte(r.parents[index][offset:]), [8]byte(children[index][offset:]))
+				}
+			}
+			if rowBytes > 0 {
+				t.Logf("%d groups: %d dealers yield %d words", groupCount, len(r.plan.Dealers), r.plan.extractor.GetRowCount())
+			}
 		}
 	}
 }
 
 func TestAllMembersRejectWrongWords(t *testing.T) {
-	r := newTestRun(t, identitytest.NewConfig(5), segmentCount, 54)
-	requireRejection := func(lie func([][]byte)) {
-		require.Equal(t, make([][]byte, 75), r.execute(lie))
-	}
-	// This word is in C(k), so no later check would notice that the key has changed.
-	requireRejection(func(messages [][]byte) {
-		for index, symbols := range r.encodeKeys([]byte{1, 7: 0}) {
-			gf64.Add(messages[index][:len(symbols)], symbols)
+	for _, rowBytes := range []int64{0, 1024} {
+		config, batch := identitytest.NewConfig(5), newBatch(3, 54, rowBytes)
+		r := newTestRun(t, config, batch, newPlan(config, batch))
+		requireRejection := func(lie func([][]byte)) {
+			require.Equal(t, make([][]byte, 75), r.execute(false, func(sender *run, phase Phase, messages [][]byte) {
+				if phase == Deal && sender.self == r.plan.Dealers[len(r.plan.Dealers)-1] {
+					lie(messages)
+				}
+			}))
 		}
-	})
-	for _, offset := range []int{0, segmentCount*keyBytes - 1, segmentCount * keyBytes, segmentCount*keyBytes + projectionBytes - 1} {
-		requireRejection(func(messages [][]byte) { messages[7][offset] ^= 1 })
+		// This word is in C(k), so no later check would notice that the secret has changed.
+		requireRejection(func(messages [][]byte) {
+			_, shares := r.encodeRandomSecrets()
+			for index, symbols := range shares {
+				gf64.Add(messages[index][:gf64.SymbolSize], symbols[:gf64.SymbolSize])
+			}
+		})
+		for _, offset := range []int{0, r.plan.wordBytes - 1, r.plan.wordBytes, r.plan.wordBytes + projectionBytes - 1} {
+			requireRejection(func(messages [][]byte) { messages[7][offset] ^= 1 })
+		}
+		r.parents[20][r.plan.parentBytes-1] ^= 1
+		requireRejection(func([][]byte) {})
 	}
-	r.parents[20][40] ^= 1
-	requireRejection(nil)
 }
 
 func TestMemberRefusesMessagesAndChallengesOutsideItsRun(t *testing.T) {
-	r := newTestRun(t, identitytest.NewConfig(5), segmentCount, 54)
-	r.bindMembers()
+	config, batch := identitytest.NewConfig(5), newBatch(3, 54, 0)
+	r := newTestRun(t, config, batch, newPlan(config, batch))
+	r.bindParticipants(false)
 	dealers := r.plan.Dealers
-	member, body := r.members[dealers[10]], make([]byte, segmentCount*keyBytes+projectionBytes)
+	member, body := r.participants[dealers[10]], make([]byte, r.plan.wordBytes+projectionBytes)
 	delivery := &Delivery{Run: member.id, Phase: Deal}
-	require.Error(t, member.receiveMessage(dealers[11], &Delivery{Phase: Deal}, body), "another run")
-	require.Error(t, member.receiveMessage(dealers[11], delivery, body[8:]), "another length")
-	require.Error(t, member.receiveMessage(dealers[9], delivery, body), "an earlier dealer")
-	require.Error(t, member.receiveMessage(-1, delivery, body), "a server outside the placement")
+	require.Error(t, member.receiveFragment(dealers[11], &Delivery{Phase: Deal}, body), "another run")
+	require.Error(t, member.receiveFragment(dealers[11], &Delivery{Run: member.id, Phase: Deal, Offset: 8}, body), "too long")
+	require.Error(t, member.receiveFragment(dealers[9], delivery, body), "an earlier dealer")
+	require.Error(t, member.receiveFragment(topology.ServerID{Group: 9}, delivery, body), "a server outside the placement")
 	for _, dealer := range dealers[10:] {
 		_, err := member.revealNonce()
 		require.Error(t, err, "the nonce precedes a dealer's symbols")
-		require.NoError(t, member.receiveMessage(dealer, delivery, body))
+		require.NoError(t, member.receiveFragment(dealer, delivery, body))
+		require.Error(t, member.receiveFragment(dealer, delivery, body[:1]), "a repeated byte")
 	}
-	require.Error(t, member.receiveMessage(dealers[11], delivery, body), "a second message")
-	_, err := member.computeProjections(make([]Hash, 75))
+	_, err := member.revealNonce()
+	require.NoError(t, err)
+	require.Error(t, member.receiveFragment(dealers[11], delivery, body), "symbols after the nonce")
+	_, err = member.computeProjections(make([]Hash, 75))
 	require.Error(t, err, "nonces that open no commitment")
-	_, err = member.computeChildren()
+	_, err = member.takeChildren()
 	require.Error(t, err, "no projections")
-	require.Error(t, newRun(r.plan, 3, nil).bindCommitments(member.commitments), "the commitment of an earlier run")
+	require.Error(t, newRun(r.plan, dealers[3]).bindCommitments(member.commitments), "the commitment of an earlier run")
 }
 
 func TestInvalidPlansAreRefused(t *testing.T) {
-	config := identitytest.NewConfig(5)
-	for name, change := range map[string]func(*Plan, *keyrenewal.Batch){
-		"no quorum": func(plan *Plan, _ *keyrenewal.Batch) {
-			*plan = *newPlan(config.Shape, 1, plan.Members.Subtract(mrlrc.NewShareSet(0, 1)), 54)
-		},
+	config := identitytest.NewConfig(40)
+	requireRefusals := func(rowBytes int64, changes map[string]func(*Plan, *keyrenewal.Batch)) {
+		for name, change := range changes {
+			batch := newBatch(3, 54, rowBytes)
+			plan := newPlan(config, batch)
+			change(plan, batch)
+			_, err := validatePlan(config, plan, batch)
+			require.Error(t, err, name)
+		}
+	}
+	requireRefusals(0, map[string]func(*Plan, *keyrenewal.Batch){
+		"no quorum":          func(plan *Plan, batch *keyrenewal.Batch) { *plan = *newPlan(config, batch, 0, 1) },
 		"unknown member":     func(plan *Plan, _ *keyrenewal.Batch) { plan.Members.Add(75) },
 		"too few dealers":    func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers = plan.Dealers[1:] },
 		"repeated dealer":    func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers[0] = plan.Dealers[1] },
-		"dependent dealers":  func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers = plan.Members.ListIndexes()[:54] },
-		"dealer outside":     func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers[0] = -1 },
+		"dependent dealers":  func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers = config.ListServers()[:54] },
+		"dealer outside":     func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers[0].Group += 5 },
+		"other batch":        func(plan *Plan, _ *keyrenewal.Batch) { plan.BatchNumber++ },
+		"claimed rows":       func(plan *Plan, _ *keyrenewal.Batch) { plan.RowHash[0] = 1 },
+		"keys before rows":   func(_ *Plan, batch *keyrenewal.Batch) { batch.RenewsRows = true },
 		"decided batch":      func(_ *Plan, batch *keyrenewal.Batch) { batch.IsDecided = true },
 		"repeated segment":   func(_ *Plan, batch *keyrenewal.Batch) { batch.Parents[1].ID = batch.Parents[0].ID },
 		"mixed dimensions":   func(_ *Plan, batch *keyrenewal.Batch) { batch.Parents[1].Dimension = 40 },
 		"later decision":     func(_ *Plan, batch *keyrenewal.Batch) { batch.Parents[1].Decision.Number = batch.Number },
 		"groups of one zone": func(_ *Plan, batch *keyrenewal.Batch) { batch.Groups[1] = 0 },
-	} {
-		plan, batch := newPlan(config.Shape, 1, config.Shape.GetAllShares(), 54), newBatch(segmentCount, 54)
-		change(plan, batch)
-		_, err := validatePlan(config, plan, batch)
-		require.Error(t, err, name)
-	}
+	})
+	requireRefusals(2048, map[string]func(*Plan, *keyrenewal.Batch){
+		"batch of keys":         func(_ *Plan, batch *keyrenewal.Batch) { batch.RenewsRows = false },
+		"part of a block":       func(plan *Plan, _ *keyrenewal.Batch) { plan.RowLength = 1000 },
+		"offset inside a block": func(plan *Plan, _ *keyrenewal.Batch) { plan.RowOffset, plan.RowLength = 8, 1024 },
+		"negative offset":       func(plan *Plan, _ *keyrenewal.Batch) { plan.RowOffset = -40 },
+		"negative length":       func(plan *Plan, _ *keyrenewal.Batch) { plan.RowLength = -1024 },
+		"beyond the batch":      func(plan *Plan, _ *keyrenewal.Batch) { plan.RowOffset = 1024 },
+		"twelve dealers":        func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers = plan.Dealers[len(plan.Dealers)-12:] },
+		"behind three trunks":   func(plan *Plan, _ *keyrenewal.Batch) { plan.Dealers = config.ListServers()[:75] },
+	})
 }

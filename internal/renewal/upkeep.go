@@ -7,11 +7,16 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// leftoverInterval is the time between two searches for rejected generations, while the key table changes.
-const leftoverInterval = time.Minute
+const (
+	// leftoverInterval is the time between two searches for rejected generations, while the key table changes.
+	leftoverInterval = time.Minute
+	// partialRowsTimeout is the time without a range after which a row file is discarded. The first of a batch waits for all the others.
+	partialRowsTimeout = 6 * time.Hour
+)
 
 // Run maintains the key table until ctx ends.
 func (h *Holder) Run(ctx context.Context) {
@@ -22,8 +27,9 @@ func (h *Holder) Run(ctx context.Context) {
 		if h.options.Store.CheckHealth() != nil {
 			continue
 		}
+		h.options.Store.DiscardPartialRows(partialRowsTimeout, func(store.PartialKey) bool { return true })
 		isCheckDue := time.Since(checkTime) >= h.options.Credentials.GetConfig().Timing.SweepInterval
-		if version := table.GetVersion(); version != searchedVersion || len(leftovers) > 0 || isCheckDue {
+		if version := table.GetVersion(); version != searchedVersion || len(leftovers) > 0 || len(h.options.Store.GetRowFiles().ListIDs()) > 0 || isCheckDue {
 			searchedVersion, leftovers = version, h.eraseLeftovers(ctx, leftovers)
 		}
 		if !isCheckDue {

@@ -94,6 +94,14 @@ func (c challenge) addProjections(sums, symbols []byte) {
 	}
 }
 
+// MaskBytes is the length of the sums of AddProjections.
+const MaskBytes = maskBytes
+
+// AddProjections adds to sums the projections of symbols under the weights that seed gives.
+func AddProjections(seed [sha256.Size]byte, sums, symbols []byte) {
+	challenge(seed).addProjections(sums, symbols)
+}
+
 // runFilter admits only messages under the run ID of this server's own RunRequest, which they may precede.
 type runFilter struct {
 	mutex sync.Mutex

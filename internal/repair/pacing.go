@@ -124,3 +124,26 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 	pending.Wait()
 	return context.Cause(ctx)
 }
+
+// Pacer runs the steps of other background work, such as renewal, at the priority of a scrub.
+type Pacer struct{ pacer *pacer }
+
+// NewPacer returns a Pacer for work that starts now.
+func NewPacer(limiter Throttle, client *transport.Client) Pacer {
+	return Pacer{&pacer{throttle: limiter, client: client, start: time.Now()}}
+}
+
+// RunStep runs step once the throttle admits it.
+func (p Pacer) RunStep(ctx context.Context, kind throttle.Kind, byteCount int, step func() error) error {
+	return p.pacer.runStep(ctx, kind, byteCount, step)
+}
+
+// RunDiskStep is RunStep for a call of the store, which gets the order of this work.
+func (p Pacer) RunDiskStep(ctx context.Context, byteCount int, step func(order int64)) error {
+	return p.pacer.runDiskStep(ctx, byteCount, step)
+}
+
+// SendFragments sends body to peer in the fragments that the throttle admits, and waits until all have been accepted.
+func (p Pacer) SendFragments(ctx context.Context, peer topology.ServerID, body []byte, newMessage func(offset int, fragment []byte) transport.Message) error {
+	return p.pacer.sendFragments(ctx, peer, body, false, newMessage)
+}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -36,8 +35,7 @@ func (a *attempt) splitRanges(symbols []byte) iter.Seq2[int, itemRange] {
 func (a *attempt) checkStoredShares() error {
 	for position := range a.items {
 		item := &a.items[position]
-		info, _ := a.participant.options.Store.Stat(item.ID)
-		if err := a.checkStoredShare(item, info); err != nil {
+		if err := a.checkStoredShare(item, a.getGenerations().Stat(item.ID, item.Decision).Info); err != nil {
 			return err
 		}
 	}
@@ -108,17 +106,8 @@ func (a *attempt) readShares(ctx context.Context) error {
 		item := &a.items[position]
 		reads[position] = store.BatchRead{ID: item.ID, KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key))}
 	}
-	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.participant.options.Store.ReadBatch(ctx, order, reads) })
+	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.getGenerations().ReadBatch(ctx, order, reads, a.decisions) })
 	a.storedShares = make([]store.Info, len(a.items))
-	for position := range reads {
-		// The mark applies only to the bytes after the verified length.
-		if item, info := &a.items[position], &reads[position].Info; item.Offset+item.Length <= info.VerifiedLength {
-			info.UnverifiedSince = time.Time{}
-		}
-	}
-	if err == nil {
-		a.getGenerations().SelectForRepair(reads, a.decisions)
-	}
 	for position, read := range reads {
 		err, a.storedShares[position] = cmp.Or(err, read.Err, a.checkStoredShare(&a.items[position], read.Info)), read.Info
 	}

@@ -112,7 +112,7 @@ func (a *attempt) markCheckedRanges(holderSets []verifiedHolders) error {
 			ids, keyBlocks = append(ids, item.ID), append(keyBlocks, (*segment.KeyBlock)(parts.key))
 		}
 		if a.participant.coverage.addItem(item, info.Generation, info.VerifiedLength) {
-			errs = append(errs, a.participant.options.Store.RaiseVerifiedLength(item.ID, info.Generation, item.ShareLength))
+			errs = append(errs, a.getGenerations().RaiseVerifiedLength(item.ID, info, item.ShareLength))
 		}
 	}
 	return errors.Join(append(errs, a.getGenerations().MarkVerified(ids, keyBlocks))...)

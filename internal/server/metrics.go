@@ -164,7 +164,7 @@ func (c metricsCollector) collectRoles(sink metricSink) {
 	sink.addGauge("retired_disk_exposed_indexes", "On the catalog leader, the most share indexes that retired disks may hold of one existing file.",
 		float64(catalogStatus.ExposedIndexCount), nil)
 	sink.addGauge("renewal_due_segments", "On the catalog leader, the segments that the running renewal has yet to reach.", float64(catalogStatus.CountDueSegments()), nil)
-	sink.addGauge("renewal_running_seconds", "On the catalog leader, the time for which a renewal has been incomplete.", catalogStatus.Renewal.RunningDuration.Seconds(), nil)
+	sink.addGauge("renewal_idle_seconds", "On the catalog leader, the longest time for which a placement's renewal has made no progress.", catalogStatus.Renewal.IdleDuration.Seconds(), nil)
 	sink.addGauge("down_groups", "Groups of the map without a server that is up.", float64(countDownGroups(c.Catalog.GetCachedMap())), nil)
 	if !c.Monitor.GetView().IsCoordinator {
 		return

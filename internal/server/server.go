@@ -195,9 +195,14 @@ func (s *Server) startServices() (err error) {
 	}
 
 	isFull := func() bool { return s.Store.GetMonitor().GetSpace().IsFull }
+	s.throttle = throttle.New(s.ctx, throttle.Options{
+		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
+		ReadProcessTime: s.options.ReadProcessTime, CPUShare: s.config.RepairCPUShare,
+		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), IsMarked: s.config.RepairDSCP != 0,
+	})
 	renewalOptions := renewal.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Store: s.Store,
-		Entropy: s.options.Entropy, Logger: logger, IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
+		Entropy: s.options.Entropy, Throttle: s.throttle, Logger: logger, IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
 	}
 	renewalHolder, renewalDriver := renewal.NewHolder(renewalOptions), renewal.NewDriver(renewalOptions)
 	s.collector = maintenance.NewCollector(maintenance.Options{
@@ -222,11 +227,6 @@ func (s *Server) startServices() (err error) {
 	})
 	membership.Inspect.Handle(s.TransportServer, s.handleInspect)
 	shareapi.HasShares.Handle(s.TransportServer, s.handleHasShares)
-	s.throttle = throttle.New(s.ctx, throttle.Options{
-		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, GetMap: s.Catalog.GetCachedMap,
-		ReadProcessTime: s.options.ReadProcessTime, CPUShare: s.config.RepairCPUShare,
-		NetworkRate: int64(s.config.RepairNetworkRate), DiskRate: int64(s.config.RepairDiskRate), IsMarked: s.config.RepairDSCP != 0,
-	})
 	s.Participant = repair.NewParticipant(repair.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Store: s.Store, Catalog: s.Catalog,
 		Entropy: s.options.Entropy, Logger: logger, Throttle: s.throttle, MemoryLimit: int(s.config.MemoryLimit),

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -22,27 +23,28 @@ import (
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/share/generation"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// Each key symbol of a batch is an independent run of one linear map. So an adversary has learned something of the keys exactly if their
-// symbols are in the span of the vectors that it saw, provided that there are more columns than that span has dimensions.
+// Each symbol of a batch is an independent run of one linear map. So an adversary has learned something of the secrets exactly if a
+// combination of them is in the span of the vectors that it saw, provided that there are more columns than that span has dimensions.
 // The tests of package renewal cover the projections, which have too few symbols for this.
-
-const keySymbolBytes = segment.KeyBlockSize - segment.FingerprintSize
 
 // renewalRecord holds what the servers stored in each generation, and what they dealt between two.
 type renewalRecord struct {
-	t    *testing.T
-	keys []uint64
+	t *testing.T
+	// isForRows selects the first row of each share, in place of its key block.
+	isForRows bool
+	secrets   [][]uint64
 	// shares is indexed by generation and share index.
 	shares [][][]uint64
 	// dealt is indexed by the parent generation, and then by the share indexes of the sender and the receiver.
 	dealt []map[[2]int][]uint64
 }
 
-func recordRenewals(t *testing.T, configure func(*topology.Config), fileCount, generationCount int) (record *renewalRecord) {
+func recordRenewals(t *testing.T, configure func(*topology.Config), isForRows bool, fileCount, generationCount int) (record *renewalRecord) {
 	var mutex sync.Mutex
 	var dealt map[[2]int][]uint64
 	var cluster *clustertest.Cluster
@@ -54,25 +56,29 @@ func recordRenewals(t *testing.T, configure func(*topology.Config), fileCount, g
 		defer mutex.Unlock()
 		sender, _ := cluster.GetConfig().GetShareIndex(event.Self.Server)
 		receiver, _ := cluster.GetConfig().GetShareIndex(event.Peer.Server)
-		if delivery, err := renewal.DeliverEndpoint.DecodeRequest(event.Header); err == nil && delivery.Phase == renewal.Deal {
+		if delivery, err := renewal.DeliverEndpoint.DecodeRequest(event.Header); err == nil && delivery.Phase == renewal.Deal && !isForRows {
 			key := [2]int{sender, receiver}
 			dealt[key] = append(dealt[key], decodeSymbols(event.Body[:len(event.Body)-32])...)
 		}
 	}
-	record = &renewalRecord{t: t}
+	record = &renewalRecord{t: t, isForRows: isForRows}
 	clustertest.Run(t, clustertest.Options{
 		ConfigureCluster: configure, ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) { options.Tap = tap },
 	}, func(t *testing.T, started *clustertest.Cluster) {
 		cluster = started
 		client := clienttest.Open(t, cluster, coset.Options{})
-		clienttest.PutObjects(t, client, "file", fileCount, 100)
+		fileSize := 100
+		if isForRows {
+			fileSize = 50_000
+		}
+		clienttest.PutObjects(t, client, "file", fileCount, fileSize)
 		cluster.WaitUntilHealthy()
 		record.addGeneration(t, cluster)
 		for range generationCount - 1 {
 			mutex.Lock()
 			dealt = map[[2]int][]uint64{}
 			mutex.Unlock()
-			require.NoError(t, renewal.RenewAll(t.Context(), cluster.Session.Catalog, keyrenewal.RoundRequest{}, time.Minute, func(int64) {}))
+			require.NoError(t, renewal.RenewAll(t.Context(), cluster.Session.Catalog, keyrenewal.RoundRequest{RenewsRows: isForRows}, time.Minute, func(int64) {}))
 			record.dealt = append(record.dealt, dealt)
 			record.addGeneration(t, cluster)
 		}
@@ -80,7 +86,7 @@ func recordRenewals(t *testing.T, configure func(*topology.Config), fileCount, g
 	return record
 }
 
-// addGeneration requires that one run has produced the generation of all files, and that it has the keys of the first.
+// addGeneration requires that one run has produced the generation of all files, and that it has the secrets of the first.
 func (r *renewalRecord) addGeneration(t *testing.T, cluster *clustertest.Cluster) {
 	config := cluster.GetConfig()
 	placement := cluster.Session.Catalog.GetCachedMap().Placements[0]
@@ -90,21 +96,34 @@ func (r *renewalRecord) addGeneration(t *testing.T, cluster *clustertest.Cluster
 	symbols, shares := make([][]byte, config.CountShares()), make([][]uint64, config.CountShares())
 	for index, holder := range placement.ListServers(config) {
 		for _, entry := range page.Entries {
-			block, _, err := generation.NewStore(cluster.GetServer(holder).Store).ReadKeyBlock(entry.ID, entry.Decision.Generation)
-			require.NoError(t, err)
-			symbols[index] = append(symbols[index], block[:keySymbolBytes]...)
+			reads := []store.BatchRead{{
+				ID: entry.ID, KeyBlock: make([]byte, segment.KeyBlockSize), Offset: segment.KeyBlockSize, Data: make([]byte, min(entry.ShareLength-segment.KeyBlockSize, segment.BlockSize)),
+			}}
+			generation.NewStore(cluster.GetServer(holder).Store).ReadBatch(t.Context(), 0, reads, []segment.Decision{entry.Decision})
+			require.NoError(t, reads[0].Err)
+			block := reads[0].KeyBlock
+			if r.isForRows {
+				block = reads[0].Data
+			}
+			symbols[index] = append(symbols[index], block[:len(block)-segment.FingerprintSize]...)
 		}
 		shares[index] = decodeSymbols(symbols[index])
 	}
 	code, err := config.GetCode(config.Dimension)
 	require.NoError(t, err)
-	decoder, err := code.GetKeyCode().NewDecoder(config.Shape.GetAllShares())
-	require.NoError(t, err)
-	keys := make([]byte, len(symbols[0]))
-	if decoder.Decode([][]byte{keys}, symbols); r.keys == nil {
-		r.keys = decodeSymbols(keys)
+	if !r.isForRows {
+		code = code.GetKeyCode()
 	}
-	require.Equal(t, r.keys, decodeSymbols(keys))
+	decoder, err := code.NewDecoder(config.Shape.GetAllShares())
+	require.NoError(t, err)
+	decoded := slices.Collect(slices.Chunk(make([]byte, code.GetDataCount()*len(symbols[0])), len(symbols[0])))
+	decoder.Decode(decoded, symbols)
+	for position, secret := range decoded {
+		if len(r.shares) == 0 {
+			r.secrets = append(r.secrets, decodeSymbols(secret))
+		}
+		require.Equal(t, r.secrets[position], decodeSymbols(secret))
+	}
 	r.shares = append(r.shares, shares)
 }
 
@@ -128,10 +147,11 @@ func (r *renewalRecord) countLeakedDimensions(name string, holdings []mrlrc.Shar
 			}
 		}
 	}
-	rank := computeRank(view, len(r.keys))
-	require.Less(r.t, rank+8, len(r.keys), "too few columns for %s", name)
-	leakedCount := rank + 1 - computeRank(append(view, r.keys), len(r.keys))
-	r.t.Logf("%-75s %d generations, %d leaked dimensions of the key", name, len(holdings), leakedCount)
+	width := len(r.secrets[0])
+	separateRank := computeRank(view, width) + computeRank(r.secrets, width)
+	require.Less(r.t, separateRank+8, width, "too few columns for %s", name)
+	leakedCount := separateRank - computeRank(append(view, r.secrets...), width)
+	r.t.Logf("%-65s %d generations, %2d leaked dimensions of the %s", name, len(holdings), leakedCount, map[bool]string{true: "payload", false: "key"}[r.isForRows])
 	return leakedCount
 }
 
@@ -146,7 +166,7 @@ func listHoldings(shape mrlrc.Shape, count, size, overlap int) (holdings []mrlrc
 
 func TestRenewalAgainstMovingAdversaryOnSmallCode(t *testing.T) {
 	t.Parallel()
-	r, shape := recordRenewals(t, repairtest.SelectSmallCode, 60, 3), repairtest.NewSmallConfig(5).Shape
+	r, shape := recordRenewals(t, repairtest.SelectSmallCode, false, 60, 3), repairtest.NewSmallConfig(5).Shape
 	for name, overlap := range map[string]int{"rank k-1 in each generation, 6 of it during the runs": 6, "the same, with all but one during the runs": 12} {
 		holdings := listHoldings(shape, 3, 13, overlap)
 		require.Zero(t, r.countLeakedDimensions(name, holdings, true))
@@ -162,8 +182,21 @@ func TestRenewalAgainstTwelveOtherServersInEachGeneration(t *testing.T) {
 	if !*isFull {
 		t.Skip("needs -full")
 	}
-	r := recordRenewals(t, nil, 200, 6)
+	requirePayloadSecrecy(t, nil, identitytest.NewConfig(5))
+	r := recordRenewals(t, nil, false, 200, 6)
 	holdings := listHoldings(identitytest.NewConfig(5).Shape, 6, 12, 1)
 	require.Zero(t, r.countLeakedDimensions("12 servers in each generation, one of them during each run", holdings, true))
 	require.Equal(t, 1, r.countLeakedDimensions("control: the same servers without renewal", holdings, false))
+}
+
+func TestRenewalOfRowsAgainstMovingAdversaryOnSmallCode(t *testing.T) {
+	t.Parallel()
+	requirePayloadSecrecy(t, repairtest.SelectSmallCode, repairtest.NewSmallConfig(5))
+}
+
+// requirePayloadSecrecy covers the stored generations. The tests of package renewal cover the servers that are held during a run for rows.
+func requirePayloadSecrecy(t *testing.T, configure func(*topology.Config), config *topology.Config) {
+	r, holdings := recordRenewals(t, configure, true, 2, 3), listHoldings(config.Shape, 3, config.RandomCount, 0)
+	require.Zero(t, r.countLeakedDimensions(fmt.Sprint(config.RandomCount, " other servers in each generation"), holdings, true))
+	require.Equal(t, 2*config.RandomCount, r.countLeakedDimensions("control: the same servers without renewal", holdings, false))
 }

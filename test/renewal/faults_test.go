@@ -16,7 +16,7 @@ import (
 
 // runAtEachStep calls inject in the middle of each step, in successive rounds of one cluster. prepare runs before each round.
 func runAtEachStep(t *testing.T, prepare func(f *fixture) (inject func(driver topology.ServerID))) {
-	runFixture(t, clustertest.Options{}, func(f *fixture) {
+	runBothKinds(t, clustertest.Options{}, func(f *fixture) {
 		for _, reached := range listSteps() {
 			f.t.Log("step", reached.name)
 			inject := prepare(f)
@@ -26,7 +26,7 @@ func runAtEachStep(t *testing.T, prepare func(f *fixture) (inject func(driver to
 			require.NoError(f.t, f.checkMargin())
 		}
 		f.requireCleanRound()
-		f.requireToleranceOfLosses()
+		f.requireToleranceOfLosses("g04", "g00s02", "g01s03")
 	})
 }
 
@@ -44,6 +44,7 @@ func TestPowerLossOfAllServersAtEachStep(t *testing.T) {
 
 // The files stay readable while the driver's group and 2 more servers are cut off, with the generations that the step has left.
 func TestPartitionAtEachStep(t *testing.T) {
+	skipUnlessLong(t)
 	runAtEachStep(t, func(f *fixture) func(topology.ServerID) {
 		return func(driver topology.ServerID) {
 			others := clustertest.FormatTargets(topology.ServerID{Group: (driver.Group + 1) % 5, Slot: 2}, topology.ServerID{Group: (driver.Group + 2) % 5, Slot: 2})
@@ -58,6 +59,7 @@ func TestPartitionAtEachStep(t *testing.T) {
 
 // Repair must rebuild a lost group from whichever generation the catalog then decides on.
 func TestLossOfGroupAtEachStep(t *testing.T) {
+	skipUnlessLong(t)
 	runAtEachStep(t, func(f *fixture) func(topology.ServerID) {
 		return func(driver topology.ServerID) {
 			f.setTap(nil)
@@ -70,6 +72,7 @@ func TestLossOfGroupAtEachStep(t *testing.T) {
 }
 
 func TestRollbackOfGroupAtEachStep(t *testing.T) {
+	skipUnlessLong(t)
 	runAtEachStep(t, func(f *fixture) func(topology.ServerID) {
 		images := f.CopyDisks("g03")
 		f.renewAll()
@@ -83,6 +86,7 @@ func TestRollbackOfGroupAtEachStep(t *testing.T) {
 
 // The backup names a generation that the round before the interrupted one has erased.
 func TestRestoreOfCatalogAtEachStep(t *testing.T) {
+	skipUnlessLong(t)
 	runAtEachStep(t, func(f *fixture) func(topology.ServerID) {
 		restoreFile := f.backUpCatalog()
 		f.renewAll()
@@ -112,7 +116,7 @@ func TestLyingMemberOnlyDelaysRenewal(t *testing.T) {
 	}
 	for name, isChanged := range lies {
 		t.Run(name, func(t *testing.T) {
-			runFixture(t, clustertest.Options{}, func(f *fixture) {
+			runBothKinds(t, clustertest.Options{}, func(f *fixture) {
 				var lieCount atomic.Int32
 				f.setTap(f.monitorMargin(func(event transport.TapEvent) {
 					if event.Method != renewal.DeliverEndpoint.Method || event.IsOutgoing || event.IsResponse || event.Peer.Server != liar {
@@ -126,10 +130,10 @@ func TestLyingMemberOnlyDelaysRenewal(t *testing.T) {
 				// The dealers are drawn at random.
 				for roundCount := 0; lieCount.Load() == 0; roundCount++ {
 					require.Less(f.t, roundCount, 50)
-					old := f.readKeyBlocks()
+					old := f.readShares()
 					f.renewAll()
 					f.requireRecovery()
-					requireAllDiffer(f.t, old, f.readKeyBlocks())
+					f.requireAllDiffer(old, f.readShares())
 				}
 				f.setTap(nil)
 				f.requireCleanRound()
@@ -138,11 +142,12 @@ func TestLyingMemberOnlyDelaysRenewal(t *testing.T) {
 	}
 }
 
-func requireAllDiffer(t *testing.T, old, current map[segment.ID][][]byte) {
-	for id, blocks := range current {
-		for index, block := range blocks {
-			require.NotNil(t, block)
-			require.NotEqual(t, old[id][index], block)
+func (f *fixture) requireAllDiffer(old, current map[segment.ID][][]byte) {
+	for id, shares := range current {
+		for index, share := range shares {
+			for position, part := range f.listRenewedParts(share) {
+				require.NotEqual(f.t, f.listRenewedParts(old[id][index])[position], part)
+			}
 		}
 	}
 }

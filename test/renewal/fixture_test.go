@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,7 +37,16 @@ import (
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
 
-var isFull = flag.Bool("full", false, "use the default code, not a small one, and inject each fault at every step")
+var (
+	isLong = flag.Bool("long", false, "inject each fault at every step, into renewals of rows and of key blocks")
+	isFull = flag.Bool("full", false, "use the default code, not a small one")
+)
+
+func skipUnlessLong(t *testing.T) {
+	if !*isLong {
+		t.Skip("needs -long")
+	}
+}
 
 const waitTimeout = 10 * time.Minute
 
@@ -49,13 +59,32 @@ type fixture struct {
 	objects map[string][]byte
 	tap     *atomic.Pointer[transport.Tap]
 	ids     []segment.ID
+	// request is that of every round.
+	request keyrenewal.RoundRequest
 
 	// mutex guards stores, which has the store of each server's latest start.
 	mutex  sync.Mutex
 	stores map[topology.ServerID]*store.Store
 }
 
-func runFixture(t *testing.T, options clustertest.Options, test func(f *fixture)) {
+var (
+	keysOnly = keyrenewal.RoundRequest{}
+	allRows  = keyrenewal.RoundRequest{RenewsRows: true}
+)
+
+// runBothKinds runs test with the renewal of all rows, and with -long also with that of only the key blocks.
+func runBothKinds(t *testing.T, options clustertest.Options, test func(f *fixture)) {
+	t.Parallel()
+	t.Run("rows", func(t *testing.T) { runFixture(t, options, allRows, test) })
+	if *isLong {
+		t.Run("keys", func(t *testing.T) { runFixture(t, options, keysOnly, test) })
+	}
+}
+
+func runFixture(t *testing.T, options clustertest.Options, request keyrenewal.RoundRequest, test func(f *fixture)) {
+	if testing.Short() {
+		t.Skip("starts a cluster")
+	}
 	t.Parallel()
 	tap := new(atomic.Pointer[transport.Tap])
 	if options.ConfigureCluster == nil && !*isFull {
@@ -72,10 +101,15 @@ func runFixture(t *testing.T, options clustertest.Options, test func(f *fixture)
 		}
 	}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
-		f := &fixture{Cluster: cluster, t: t, config: cluster.GetConfig(), tap: tap, stores: map[topology.ServerID]*store.Store{}}
+		f := &fixture{Cluster: cluster, t: t, config: cluster.GetConfig(), tap: tap, request: request, stores: map[topology.ServerID]*store.Store{}}
 		f.client = clienttest.Open(t, cluster, coset.Options{})
 		f.objects = clienttest.PutObjects(t, f.client, "small", 3, 3000)
-		f.putParts("extent", 2, 50_000)
+		// With 140,000 rows in each part, the extent spans two runs.
+		rowCount := 10_000
+		if strings.HasPrefix(t.Name(), "TestRenewalErasesOldShares") {
+			rowCount = 140_000
+		}
+		f.putParts("extent", 2, rowCount*(f.config.Dimension-f.config.RandomCount))
 		f.WaitUntilHealthy()
 		f.waitUntilSettled()
 		test(f)
@@ -134,11 +168,11 @@ func (f *fixture) listEntries() map[*topology.Placement][]catalog.IndexEntry {
 }
 
 func (f *fixture) requestRenewal() {
-	require.NoError(f.t, f.Session.Catalog.RequestRenewal(f.t.Context(), keyrenewal.RoundRequest{}))
+	require.NoError(f.t, f.Session.Catalog.RequestRenewal(f.t.Context(), f.request))
 }
 
 func (f *fixture) renewAll() {
-	require.NoError(f.t, renewal.RenewAll(f.t.Context(), f.Session.Catalog, keyrenewal.RoundRequest{}, waitTimeout, func(int64) {}))
+	require.NoError(f.t, renewal.RenewAll(f.t.Context(), f.Session.Catalog, f.request, waitTimeout, func(int64) {}))
 }
 
 func (f *fixture) waitForRound() {
@@ -156,46 +190,50 @@ func (f *fixture) requireReadable() {
 	require.NoError(f.t, client.Close())
 }
 
-// listGenerations returns the verified and the other generations that a running server has of a segment.
-func (f *fixture) listGenerations(holder topology.ServerID, id segment.ID) (verified, unverified []segment.Generation) {
-	shares := f.GetServer(holder).Store
-	if info, isStored := shares.Stat(id); isStored {
-		return generation.NewStore(shares).ListGenerations(id, &info)
+// listGenerations returns the verified and the other generations that a store has of a segment.
+func listGenerations(shares *store.Store, id segment.ID) (verified, unverified []segment.Generation) {
+	for _, held := range generation.NewStore(shares).ListGenerations(id).Held {
+		if held.Length > 0 && held.VerifiedLength == held.Length {
+			verified = append(verified, held.Generation)
+		} else {
+			unverified = append(unverified, held.Generation)
+		}
 	}
-	return nil, nil
+	return verified, unverified
 }
 
-// readKeyBlocks returns the key blocks of each segment in its decided generation, by share index. Those that are missing are nil.
-func (f *fixture) readKeyBlocks() map[segment.ID][][]byte {
-	keyBlocks := map[segment.ID][][]byte{}
+// readShares returns the shares of each segment in its decided generation, by share index. Those that are missing are nil.
+func (f *fixture) readShares() map[segment.ID][][]byte {
+	shares := map[segment.ID][][]byte{}
 	for placement, entries := range f.listEntries() {
 		for _, entry := range entries {
-			keyBlocks[entry.ID] = make([][]byte, f.config.CountShares())
+			shares[entry.ID] = make([][]byte, f.config.CountShares())
 			for index, holder := range placement.ListServers(f.config) {
-				if running := f.GetServer(holder); running != nil {
-					if block, _, err := generation.NewStore(running.Store).ReadKeyBlock(entry.ID, entry.Decision.Generation); err == nil {
-						keyBlocks[entry.ID][index] = block[:]
-					}
+				share := make([]byte, entry.ShareLength)
+				reads := []store.BatchRead{{ID: entry.ID, KeyBlock: share[:segment.KeyBlockSize], Offset: segment.KeyBlockSize, Data: share[segment.KeyBlockSize:]}}
+				if generation.NewStore(f.GetServer(holder).Store).ReadBatch(f.t.Context(), 0, reads, []segment.Decision{entry.Decision}); reads[0].Err == nil {
+					shares[entry.ID][index] = share
 				}
 			}
 		}
 	}
-	return keyBlocks
+	return shares
 }
 
 // requireOneGeneration requires that every server has exactly the decided generation of each segment, which is from the last round.
 func (f *fixture) requireOneGeneration() {
-	round, keyBlocks := f.fetchMap().RenewalRound, f.readKeyBlocks()
+	round, shares := f.fetchMap().RenewalRound, f.readShares()
 	for placement, entries := range f.listEntries() {
 		for _, entry := range entries {
 			require.Greater(f.t, entry.Decision.Generation.Number, round)
 			for _, holder := range placement.ListServers(f.config) {
-				verified, unverified := f.listGenerations(holder, entry.ID)
+				verified, unverified := listGenerations(f.GetServer(holder).Store, entry.ID)
 				require.Equal(f.t, []segment.Generation{entry.Decision.Generation}, slices.Concat(verified, unverified), "%s of %s", holder, entry.ID)
+				require.Empty(f.t, f.GetServer(holder).Store.GetRowFiles().ListFiles(entry.ID))
 			}
 			code, err := f.config.GetCode(entry.Descriptor.Dimension)
 			require.NoError(f.t, err)
-			require.True(f.t, segment.IsCodeword(code, keyBlocks[entry.ID], f.config.Shape.GetAllShares(), nil, mrlrc.ShareSet{}))
+			require.True(f.t, segment.IsCodeword(code, shares[entry.ID], f.config.Shape.GetAllShares(), nil, mrlrc.ShareSet{}))
 		}
 	}
 }
@@ -221,20 +259,27 @@ func (f *fixture) requireCleanRound() {
 }
 
 // requireToleranceOfLosses reads the files without a group and 2 more servers, and before any repair.
-func (f *fixture) requireToleranceOfLosses() {
-	lost := []string{"g04", "g00s02", "g01s03"}
+func (f *fixture) requireToleranceOfLosses(lost ...string) {
 	f.Stop(lost...)
 	f.requireReadable()
 	f.Start(lost...)
 }
 
-// countCopies returns how many of blocks are in some file of the servers' disks.
-func (f *fixture) countCopies(blocks map[segment.ID][][]byte, servers ...topology.ServerID) (count int) {
+// listRenewedParts returns the start of the key block and, if the rounds renew the rows, those of the first and the last row.
+func (f *fixture) listRenewedParts(share []byte) [][]byte {
+	if !f.request.RenewsRows {
+		return [][]byte{share[:16]}
+	}
+	return [][]byte{share[:16], share[segment.KeyBlockSize:][:16], share[len(share)-24:][:16]}
+}
+
+// countCopies returns of how many of shares the servers' disks have a part that the rounds renew.
+func (f *fixture) countCopies(shares map[segment.ID][][]byte, servers ...topology.ServerID) (count int) {
 	for _, holder := range servers {
 		index, _ := f.config.GetShareIndex(holder)
 		contents := readTree(f.t, f.GetDisk(holder).GetFiles(), clustertest.DataDirectory)
-		for _, byIndex := range blocks {
-			if byIndex[index] != nil && bytes.Contains(contents, byIndex[index][:16]) {
+		for _, byIndex := range shares {
+			if slices.ContainsFunc(f.listRenewedParts(byIndex[index]), func(part []byte) bool { return bytes.Contains(contents, part) }) {
 				count++
 			}
 		}
@@ -291,13 +336,10 @@ func (f *fixture) checkMargin() (err error) {
 		holders, hasQuorum := map[segment.Generation]mrlrc.ShareSet{}, false
 		for holder, shares := range f.stores {
 			index, _ := f.config.GetShareIndex(holder)
-			info, isStored := shares.Stat(id)
-			verified, _ := generation.NewStore(shares).ListGenerations(id, &info)
+			verified, _ := listGenerations(shares, id)
 			for _, held := range verified {
-				if isStored {
-					holders[held] = holders[held].Union(mrlrc.NewShareSet(index))
-					hasQuorum = hasQuorum || f.config.SatisfiesWriteRule(holders[held], f.config.Dimension)
-				}
+				holders[held] = holders[held].Union(mrlrc.NewShareSet(index))
+				hasQuorum = hasQuorum || f.config.SatisfiesWriteRule(holders[held], f.config.Dimension)
 			}
 		}
 		if !hasQuorum {
@@ -328,6 +370,7 @@ func newPhaseStep(name string, phase renewal.Phase) step {
 }
 
 var (
+	// commitStep is that of the key blocks, which follows those of the rows.
 	commitStep = newPhaseStep("commit", renewal.Commit)
 	acceptStep = newMethodStep("accept", renewal.AcknowledgeEndpoint.Method)
 	// eraseStep is when about half of the members have erased the parent.
@@ -335,20 +378,28 @@ var (
 )
 
 func listSteps() []step {
-	if !*isFull {
-		return []step{commitStep, acceptStep, eraseStep}
+	if !*isLong {
+		return []step{commitStep, eraseStep}
 	}
 	return []step{
 		newMethodStep("prepare", renewal.PrepareEndpoint.Method), newPhaseStep("deal", renewal.Deal), newPhaseStep("project", renewal.Project),
-		commitStep, acceptStep, newMethodStep("collect", renewal.EraseEndpoint.Method), eraseStep,
+		newPhaseStep("first commit", renewal.Commit), commitStep, acceptStep, newMethodStep("collect", renewal.EraseEndpoint.Method), eraseStep,
 	}
 }
 
 // renewUntil starts a round, and returns when half of the members have reached a step. It returns the driver.
 func (f *fixture) renewUntil(reached step) (driver topology.ServerID) {
 	var count atomic.Int32
+	var isForKeys atomic.Bool
 	drivers := make(chan topology.ServerID, 1)
 	f.setTap(f.monitorMargin(func(event transport.TapEvent) {
+		if event.Method == renewal.PrepareEndpoint.Method && !event.IsResponse {
+			plan, err := renewal.PrepareEndpoint.DecodeRequest(event.Header)
+			isForKeys.Store(err == nil && plan.RowLength == 0)
+		}
+		if reached.name == commitStep.name && !isForKeys.Load() {
+			return
+		}
 		isErased := reached.matches == nil && event.Method == renewal.EraseEndpoint.Method && event.IsResponse && event.IsOutgoing
 		if (isErased || reached.matches != nil && !event.IsResponse && !event.IsOutgoing && reached.matches(event)) &&
 			count.Add(1) == int32(f.config.CountShares()/2) {
@@ -387,4 +438,5 @@ func (f *fixture) restoreCatalog(restoreFile []byte) {
 	f.recordStores()
 	f.Start(clustertest.AllServers)
 	f.WaitUntil(waitTimeout, "the restored catalog answers", func() bool { return f.Session.Catalog.AcceptLostCommits(f.t.Context()) == nil })
+	require.NoError(f.t, f.Session.Catalog.ReleaseLostShares(f.t.Context()))
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/filecheck"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/repair"
@@ -17,13 +18,13 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-func TestRenewalErasesOldKeyBlocksAndKeepsFiles(t *testing.T) {
-	runFixture(t, clustertest.Options{}, func(f *fixture) {
+func TestRenewalErasesOldSharesAndKeepsFiles(t *testing.T) {
+	runBothKinds(t, clustertest.Options{}, func(f *fixture) {
 		t, servers := f.t, f.config.ListServers()
 		before, err := f.client.Stat(t.Context(), clustertest.Bucket, "extent")
 		require.NoError(t, err)
-		for range 2 {
-			old := f.readKeyBlocks()
+		for _, f.request = range []keyrenewal.RoundRequest{keysOnly, f.request, keysOnly, f.request} {
+			old := f.readShares()
 			require.Equal(t, len(f.ids)*len(servers), f.countCopies(old, servers...))
 			reader, err := clienttest.Open(t, f.Cluster, coset.Options{}).Get(t.Context(), clustertest.Bucket, "extent")
 			require.NoError(t, err)
@@ -43,11 +44,11 @@ func TestRenewalErasesOldKeyBlocksAndKeepsFiles(t *testing.T) {
 		f.CutPowerAndDropWrites(clustertest.AllServers)
 		f.Start(clustertest.AllServers)
 		f.requireOneGeneration()
-		f.requireToleranceOfLosses()
+		f.requireToleranceOfLosses("g04", "g00s02", "g01s03")
 		f.WaitUntilHealthy()
 		f.requireCleanScrub()
 
-		current := f.readKeyBlocks()
+		current := f.readShares()
 		for key := range f.objects {
 			_, err := f.client.Purge(t.Context(), clustertest.Bucket, key, coset.PurgeOptions{})
 			require.NoError(t, err)
@@ -73,60 +74,71 @@ func (f *fixture) requireCleanScrub() {
 }
 
 func TestRepairRebuildsTheDecidedGeneration(t *testing.T) {
-	runFixture(t, clustertest.Options{}, func(f *fixture) {
+	runBothKinds(t, clustertest.Options{}, func(f *fixture) {
 		f.renewAll()
-		expected := f.readKeyBlocks()
+		expected := f.readShares()
 		// The first is a global repair, and the second a local one, whose key blocks only the scrub verifies.
 		for _, target := range []string{"g03", "g01s04"} {
 			f.Wipe(target)
 			f.Start(target)
 			f.WaitUntilHealthy()
-			require.Equal(f.t, expected, f.readKeyBlocks())
+			require.Equal(f.t, expected, f.readShares())
 			f.requireOneGeneration()
 		}
-		_, unverified := f.listGenerations(topology.ServerID{Group: 1, Slot: 4}, f.ids[0])
+		_, unverified := listGenerations(f.GetServer(topology.ServerID{Group: 1, Slot: 4}).Store, f.ids[0])
 		require.Len(f.t, unverified, 1)
 		f.requireCleanScrub()
-		verified, _ := f.listGenerations(topology.ServerID{Group: 1, Slot: 4}, f.ids[0])
+		verified, _ := listGenerations(f.GetServer(topology.ServerID{Group: 1, Slot: 4}).Store, f.ids[0])
 		require.Equal(f.t, unverified, verified)
 	})
 }
 
-func TestServerThatMissedRenewalsGetsOnlyKeyBlocks(t *testing.T) {
-	runFixture(t, clustertest.Options{}, func(f *fixture) {
-		// Reads prefer the low slots.
-		absent, old := []string{"g00s02", "g01s02", "g02s02"}, f.readKeyBlocks()
-		f.Stop(absent...)
-		f.renewAll()
-		f.renewAll()
-		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{Paused: true}))
-		f.Start(absent...)
-		f.requireReadable()
-		f.WaitUntil(waitTimeout, "the status counts the stale shares", func() bool { return f.FetchReport().DegradedSegmentCount == int64(len(f.ids)) })
-
-		plans := make(chan repair.Plan, 10_000)
-		f.setTap(func(event transport.TapEvent) {
-			if event.Method == repair.PrepareEndpoint.Method && !event.IsResponse && !event.IsOutgoing {
-				if job, err := repair.PrepareEndpoint.DecodeRequest(event.Header); err == nil {
-					plans <- job.Plan
-				}
-			}
-		})
-		require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
-		f.WaitUntilHealthy()
-		f.setTap(nil)
-		require.NotEmpty(f.t, plans)
-		for len(plans) > 0 {
-			require.Zero(f.t, (<-plans).DataBytes)
-		}
-		time.Sleep(4 * time.Minute)
-		f.requireOneGeneration()
-		require.Zero(f.t, f.countCopies(old, f.config.ListServers()...))
+func TestServerThatMissedRenewalsGetsWhatItLacks(t *testing.T) {
+	skipUnlessLong(t)
+	runFixture(t, clustertest.Options{}, keysOnly, func(f *fixture) {
+		f.checkAbsentServers()
+		f.request = allRows
+		f.checkAbsentServers()
 	})
 }
 
+func (f *fixture) checkAbsentServers() {
+	// Reads prefer the low slots.
+	absent, old := []string{"g00s02", "g01s02", "g02s02"}, f.readShares()
+	f.Stop(absent...)
+	f.renewAll()
+	f.renewAll()
+	require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{Paused: true}))
+	f.Start(absent...)
+	f.requireReadable()
+	f.WaitUntil(waitTimeout, "the status counts the stale shares", func() bool { return f.FetchReport().DegradedSegmentCount == int64(len(f.ids)) })
+
+	plans := make(chan repair.Plan, 10_000)
+	f.setTap(func(event transport.TapEvent) {
+		if event.Method == repair.PrepareEndpoint.Method && !event.IsResponse && !event.IsOutgoing {
+			if job, err := repair.PrepareEndpoint.DecodeRequest(event.Header); err == nil {
+				plans <- job.Plan
+			}
+		}
+	})
+	require.NoError(f.t, f.Session.Catalog.SetRepairLimits(f.t.Context(), topology.RepairLimits{}))
+	f.WaitUntilHealthy()
+	f.setTap(nil)
+	require.NotEmpty(f.t, plans)
+	for len(plans) > 0 {
+		require.Equal(f.t, f.request.RenewsRows, (<-plans).DataBytes > 0)
+	}
+	// The other servers cannot spare these, whose old generation is still beside the rebuilt one.
+	f.requireToleranceOfLosses("g04", "g00s03", "g01s03")
+	f.WaitUntilHealthy()
+	time.Sleep(4 * time.Minute)
+	f.requireOneGeneration()
+	require.Zero(f.t, f.countCopies(old, f.config.ListServers()...))
+}
+
 func TestMovesFollowGenerations(t *testing.T) {
-	runFixture(t, clustertest.Options{GroupCount: 6}, func(f *fixture) {
+	skipUnlessLong(t)
+	runBothKinds(t, clustertest.Options{GroupCount: 6}, func(f *fixture) {
 		setState := func(group topology.GroupID, state topology.GroupState) {
 			require.NoError(f.t, f.Session.Catalog.SetGroupState(f.t.Context(), group, state))
 		}
@@ -158,7 +170,8 @@ func TestMovesFollowGenerations(t *testing.T) {
 }
 
 func TestScheduleRenewsAndWaitsForUploads(t *testing.T) {
-	runFixture(t, clustertest.Options{Timing: topology.Timing{RenewalInterval: 2 * time.Minute}}, func(f *fixture) {
+	skipUnlessLong(t)
+	runFixture(t, clustertest.Options{Timing: topology.Timing{RenewalInterval: 2 * time.Minute}}, keysOnly, func(f *fixture) {
 		reader, writer := io.Pipe()
 		data, done := clienttest.GenerateData("stream", 9<<20), make(chan error, 1)
 		go func() {

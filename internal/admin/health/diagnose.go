@@ -37,10 +37,10 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
 			"%s stored below dimension %d", FormatCount(report.ReducedDimensionSegmentCount, "segment is", "segments are"), credentials.GetConfig().Dimension)
 		addFinding(report.ExposedIndexCount >= catalog.ExposureWarningCount,
-			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset rewrite on the older files",
+			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset admin renew-shares --retired-disks",
 			"retired disks hold up to %d share indexes of one file, of the %d that reveal nothing", report.ExposedIndexCount, credentials.GetConfig().RandomCount)
 		addFinding(report.Renewal.IsStalled, "start the servers that are down, let moves end and resume repair; the coordinators' logs name the cause",
-			"the renewal of shares has run for over 3 days, with %s left", FormatCount(report.Renewal.DueSegmentCount, "segment", "segments"))
+			"the renewal of shares has made no progress for 3 days, with %s left", FormatCount(report.Renewal.DueSegmentCount, "segment", "segments"))
 		addFinding(report.UnexportedAuditCount >= catalog.AuditWarningCount,
 			"save the output of coset admin audit-log --json --after SEQUENCE, then run coset admin confirm-audit-export with its last sequence",
 			"%d audit records are not exported, and the log keeps only the last %d", report.UnexportedAuditCount, catalog.AuditCapacity)

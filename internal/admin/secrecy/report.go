@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/provision"
@@ -27,6 +28,7 @@ type Report struct {
 	SharedHosts  []SharedHost `json:"shared_hosts"`
 	Entropy      Entropy      `json:"entropy"`
 	RetiredDisks RetiredDisks `json:"retired_disks"`
+	Renewal      Renewal      `json:"renewal"`
 	// SegmentCounts holds the number of stored segments by dimension. ReducedSegmentCount sums those below Thresholds.Dimension.
 	SegmentCounts       map[int]int64 `json:"segment_count_by_dimension"`
 	ReducedSegmentCount int64         `json:"reduced_dimension_segment_count"`
@@ -76,8 +78,16 @@ type RetiredDisks struct {
 	ExposingCount int `json:"exposing_count"`
 	UnknownCount  int `json:"unknown_count"`
 	// ExposedIndexCount is the most share indexes of one file on them.
-	ExposedIndexCount int       `json:"exposed_share_index_count"`
-	RestorePoint      time.Time `json:"incomplete_since_restore_to,omitzero"`
+	ExposedIndexCount int `json:"exposed_share_index_count"`
+	// ExposedKeyIndexCount counts only those with key blocks of the current generation. It is 0 before the first renewal.
+	ExposedKeyIndexCount int       `json:"exposed_key_index_count"`
+	RestorePoint         time.Time `json:"incomplete_since_restore_to,omitzero"`
+}
+
+// Renewal has the start times of the last complete renewals. No key block, or no share, in use is older.
+type Renewal struct {
+	KeysRenewedAt time.Time `json:"keys_renewed_at,omitzero"`
+	RowsRenewedAt time.Time `json:"files_renewed_at,omitzero"`
 }
 
 // FetchReport asks the catalog and every server. certificates are those of labs, in PEM; it ignores the invalid ones.
@@ -100,6 +110,7 @@ func FetchReport(ctx context.Context, cluster *session.Session, certificates [][
 	config := cluster.Credentials.GetConfig()
 	report := newReport(config)
 	report.addSegments(status)
+	report.addRenewal(&status.Renewal.Round)
 	report.addRetiredDisks(retired)
 	report.addEntropy(membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout))
 	report.addReaders(cluster.Credentials, certificates, buckets)
@@ -151,8 +162,17 @@ func (r *Report) addSegments(status *catalog.Status) {
 	}
 }
 
+func (r *Report) addRenewal(round *keyrenewal.Round) {
+	if round.CompletedStartTime != 0 {
+		r.Renewal.KeysRenewedAt = catalog.Timestamp(round.CompletedStartTime).ToTime()
+	}
+	if round.CompletedRowsStartTime != 0 {
+		r.Renewal.RowsRenewedAt = catalog.Timestamp(round.CompletedRowsStartTime).ToTime()
+	}
+}
+
 func (r *Report) addRetiredDisks(retired *catalog.RetiredDisks) {
-	r.RetiredDisks = RetiredDisks{Count: len(retired.Disks), ExposedIndexCount: retired.ExposedIndexCount, RestorePoint: retired.GetRestorePoint()}
+	r.RetiredDisks = RetiredDisks{Count: len(retired.Disks), ExposedIndexCount: retired.ExposedIndexCount, ExposedKeyIndexCount: retired.ExposedKeyIndexCount, RestorePoint: retired.GetRestorePoint()}
 	for _, disk := range retired.Disks {
 		switch {
 		case disk.DestroyedBy != "":

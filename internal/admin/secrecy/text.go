@@ -75,6 +75,7 @@ func (r *Report) WriteText(output io.Writer) error {
 	printLine("\nEntropy: %d servers with a hardware device, %d with the kernel only, %d unknown", len(r.Entropy.Hardware), len(r.Entropy.Kernel), len(r.Entropy.Unknown))
 	printLine("\nRetired disks: %d, of which %d are destroyed and %d may hold shares of existing files, at most %d index(es) of one",
 		disks.Count, disks.DestroyedCount, disks.ExposingCount, disks.ExposedIndexCount)
+	printLine("\nRenewal: all keys %s, all files %s", formatRenewalTime(r.Renewal.KeysRenewedAt), formatRenewalTime(r.Renewal.RowsRenewedAt))
 	printLine("\nSegments with a reduced dimension: %d", r.ReducedSegmentCount)
 	for _, dimension := range slices.Sorted(maps.Keys(r.SegmentCounts)) {
 		printLine("  dimension %d\t%d segment(s)", dimension, r.SegmentCounts[dimension])
@@ -106,4 +107,11 @@ func (r *Report) WriteText(output io.Writer) error {
 	}
 	printLine("\nLimits of this report\n  - %s", strings.Join(r.Limits, "\n  - "))
 	return table.Flush()
+}
+
+func formatRenewalTime(renewedAt time.Time) string {
+	if renewedAt.IsZero() {
+		return "never"
+	}
+	return "on " + renewedAt.Format(time.DateOnly)
 }

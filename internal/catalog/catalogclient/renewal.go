@@ -30,8 +30,8 @@ func (c *Client) GetRenewalBatch(ctx context.Context, placement topology.Placeme
 }
 
 // StartRenewalBatch needs a server of the group that keyrenewal.SelectGroup names.
-func (c *Client) StartRenewalBatch(ctx context.Context, placement topology.PlacementID, ids []segment.ID) error {
-	_, err := c.executeMutation(ctx, &catalog.Mutation{StartRenewalBatch: &keyrenewal.StartRequest{Placement: placement, Segments: ids}})
+func (c *Client) StartRenewalBatch(ctx context.Context, request keyrenewal.StartRequest) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{StartRenewalBatch: &request})
 	return err
 }
 

@@ -41,12 +41,15 @@ type Batch struct {
 	Parents []Statement `cbor:"4,keyasint,omitempty"`
 	// IsDecided means that no run may start. The batch stays until its coordinator has had the rejected generations erased.
 	IsDecided bool `cbor:"5,keyasint,omitzero"`
+	// RenewsRows is false if the child has its parent's rows.
+	RenewsRows bool `cbor:"6,keyasint,omitzero"`
 }
 
 // StartRequest replaces the decided batch of a placement by one of those Segments that are still due there. Without segments it only ends that.
 type StartRequest struct {
-	Placement topology.PlacementID `cbor:"1,keyasint"`
-	Segments  []segment.ID         `cbor:"2,keyasint,omitempty"`
+	Placement  topology.PlacementID `cbor:"1,keyasint"`
+	Segments   []segment.ID         `cbor:"2,keyasint,omitempty"`
+	RenewsRows bool                 `cbor:"3,keyasint,omitzero"`
 }
 
 // DecideRequest asks for a new decision on segments of a placement, and marks its batch as decided.
@@ -75,7 +78,27 @@ func CheckBatchLength(segmentCount int) error {
 }
 
 // RoundRequest starts a round: every segment that exists then is due until it has a newer generation.
-type RoundRequest struct{}
+// Its key block is always renewed.
+type RoundRequest struct {
+	// RenewsRows adds the rows: of all placements or, with one of the other fields, of the placements that these select.
+	RenewsRows bool `cbor:"1,keyasint,omitzero"`
+	// Servers selects their placements. SelectsRetiredDisks selects those of whose files a retired disk may hold a share.
+	Servers             []topology.ServerID `cbor:"2,keyasint,omitempty"`
+	SelectsRetiredDisks bool                `cbor:"3,keyasint,omitzero"`
+}
+
+// Validate returns errcode.ErrInvalid for a selection without rows, or one of an unknown server.
+func (r *RoundRequest) Validate(config *topology.Config) error {
+	if len(r.Servers) > len(config.ListServers()) || !r.RenewsRows && (len(r.Servers) > 0 || r.SelectsRetiredDisks) {
+		return errcode.New(errcode.Invalid, "the request selects more servers than the cluster has, or selects files without renewing their rows")
+	}
+	for _, server := range r.Servers {
+		if _, exists := config.GetShareIndex(server); !exists {
+			return errcode.New(errcode.Invalid, "server %s is not in configuration %d", server, config.Serial)
+		}
+	}
+	return nil
+}
 
 // Round is the state of the latest round, whose number is topology.Map.RenewalRound.
 type Round struct {
@@ -87,13 +110,16 @@ type Round struct {
 	RunningSince time.Duration `cbor:"4,keyasint,omitzero"`
 	// CompletedStartTime is the StartTime of the last round that has ended. No key block in use is older.
 	CompletedStartTime int64 `cbor:"5,keyasint,omitzero"`
+	// AllRowsStartTime is the StartTime of the last round for all rows, and CompletedRowsStartTime that of the last which has ended.
+	AllRowsStartTime       int64 `cbor:"6,keyasint,omitzero"`
+	CompletedRowsStartTime int64 `cbor:"7,keyasint,omitzero"`
 }
 
 // Status is the catalog's view of renewal.
 type Status struct {
 	Round Round `cbor:"1,keyasint,omitzero"`
-	// RunningDuration is the catalog time since Round.RunningSince, or 0.
-	RunningDuration time.Duration `cbor:"2,keyasint,omitzero"`
+	// IdleDuration is the longest catalog time for which a placement has had work, and has renewed no segment.
+	IdleDuration time.Duration `cbor:"2,keyasint,omitzero"`
 }
 
 // SelectGroup returns the group of placement whose coordinator renews it. The zones take turns, and a group that is mostly down is skipped.

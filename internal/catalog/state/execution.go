@@ -176,7 +176,7 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 	case mutation.ConfirmAuditExport != nil:
 		return t.ConfirmAuditExport(*mutation.ConfirmAuditExport)
 	case mutation.RequestRenewal != nil:
-		return t.RequestRenewal()
+		return t.RequestRenewal(mutation.RequestRenewal)
 	case mutation.StartRenewalBatch != nil:
 		return t.StartRenewalBatch(mutation.StartRenewalBatch)
 	case mutation.DecideGenerations != nil:

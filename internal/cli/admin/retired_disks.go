@@ -145,7 +145,7 @@ func (d *retiredDisksDocument) printTable(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "DISK\tSERVER\tRETIRED\tREASON\tSTATE")
 	for _, disk := range d.Disks {
-		retiredAt, state := disk.RetiredAt.Format(time.RFC3339), "holds no share of an existing file"
+		retiredAt, state := disk.RetiredAt.Format(time.RFC3339), "holds no share of an existing file in its present generation"
 		switch {
 		case disk.IsDestroyed:
 			state = fmt.Sprintf("destroyed, recorded by %s on %s", disk.DestroyedBy, disk.DestroyedAt.Format(time.DateOnly))

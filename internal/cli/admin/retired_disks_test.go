@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/cli/clitest"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -58,5 +59,36 @@ func TestRetiredDisksMatchTheirContents(t *testing.T) {
 			}
 		}
 		require.GreaterOrEqual(t, cluster.FetchReport().ExposedIndexCount, catalog.ExposureWarningCount)
+	})
+}
+
+func TestRenewalEndsExposureOfRetiredDisks(t *testing.T) {
+	clitest.RunOnClusterWith(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode}, func(t *testing.T, cluster *clustertest.Cluster) {
+		clitest.PutText(t, "data", "genomes/file")
+		replaceDisk := func(server string) {
+			cluster.WaitUntilHealthy()
+			cluster.Wipe(server)
+			cluster.Start(server)
+			cluster.WaitUntilHealthy()
+		}
+		requireExposure := func(indexCount, keyIndexCount int) {
+			t.Helper()
+			document := clitest.RunForJSON[retiredDisksDocument](t, base.ExitSuccess, "admin", "retired-disks")
+			require.Equal(t, []int{indexCount, keyIndexCount}, []int{document.ExposedIndexCount, document.ExposedKeyIndexCount})
+			require.Equal(t, "data", clitest.RunSuccessfully(t, "get", "genomes/file", "-"))
+		}
+		replaceDisk("g01s02")
+		clitest.RunSuccessfully(t, "admin", "renew-shares", "--keys-only")
+		requireExposure(1, 0)
+		replaceDisk("g02s02")
+		requireExposure(2, 1)
+		clitest.RunSuccessfully(t, "admin", "renew-shares", "--retired-disks")
+		requireExposure(0, 0)
+		clitest.RunSuccessfully(t, "admin", "renew-shares", "--servers", "g03s01")
+		require.NotContains(t, clitest.RunSuccessfully(t, "admin", "secrecy-report"), "all files on")
+		clitest.RunSuccessfully(t, "admin", "renew-shares")
+		require.Contains(t, clitest.RunSuccessfully(t, "admin", "secrecy-report"), "all files on")
+		_, message := clitest.RunWithInput(t, base.ExitUsage, "", "admin", "renew-shares", "--servers", "g77s01")
+		require.Contains(t, message, "g77s01 is not in")
 	})
 }

@@ -19,7 +19,28 @@ func RegisterTimingFlags(command *cobra.Command, timing *topology.Timing) {
 	flags.Var((*PositiveDuration)(&timing.UploadExpiry), "upload-expiry", "age at which an unfinished multipart upload is aborted")
 	flags.Var((*PositiveDuration)(&timing.SweepInterval), "sweep-interval", "time between two comparisons of a server's shares with the catalog")
 	flags.Var((*PositiveDuration)(&timing.ScrubInterval), "scrub-interval", "time between two checks of all shares, on each disk and against each other")
+	flags.Var((*optionalInterval)(&timing.RenewalInterval), "renewal-interval", "time between two renewals of the shares of all keys, or never")
 }
+
+// optionalInterval is a PositiveDuration that is negative for "never".
+type optionalInterval time.Duration
+
+func (i *optionalInterval) Set(text string) error {
+	if text == "never" {
+		*i = -1
+		return nil
+	}
+	return (*PositiveDuration)(i).Set(text)
+}
+
+func (i *optionalInterval) String() string {
+	if *i < 0 {
+		return "never"
+	}
+	return (*PositiveDuration)(i).String()
+}
+
+func (i *optionalInterval) Type() string { return "duration" }
 
 // PositiveDuration is a flag value that refuses zero and negative durations.
 type PositiveDuration time.Duration

@@ -31,6 +31,15 @@ func (c *CodewordChecker) CompareShares(ctx context.Context, placement topology.
 		return nil
 	}
 	run := c.newCheckRun(placement, nil)
+	// Rows of another generation cannot be compared. Only a quorum's acknowledgements then let the source erase.
+	entries = slices.DeleteFunc(entries, func(entry *catalog.IndexEntry) bool {
+		share := generation.NewStore(c.options.Store).Stat(entry.ID, entry.Decision)
+		if entry.Decision.Number != 0 && share.Length == 0 {
+			run.passed = append(run.passed, entry.ID)
+			return true
+		}
+		return false
+	})
 	run.comparedServers = []topology.ServerID{c.self, successor}
 	if err := run.checkEntries(ctx, entries); err != nil {
 		c.options.Logger.Debug("compare moved shares", "placement", placement, "successor", successor, "error", err)

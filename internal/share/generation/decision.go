@@ -30,7 +30,7 @@ func (s Store) AcceptDecisions(statements []keyrenewal.Statement) error {
 			if s.shares.IsDead(statements[index].ID) {
 				continue
 			}
-			if state.RaiseDecision(statements[index].Decision); !state.HasGeneration(state.Decision.Generation) {
+			if state.RaiseDecision(statements[index].Decision); s.lacksDecided(statements[index].ID, state) {
 				missingCount++
 			}
 		}
@@ -40,74 +40,21 @@ func (s Store) AcceptDecisions(statements []keyrenewal.Statement) error {
 	return err
 }
 
+func (s Store) lacksDecided(id segment.ID, state *keytable.State) bool {
+	stored, _ := s.shares.Stat(id)
+	share := s.describeShare(id, &stored, state, state.Decision.Generation)
+	return share.Length == 0 || share.LacksKey
+}
+
 // CanAcknowledge reports whether the statement's decision is this server's latest, and it has that generation complete and verified.
 func (s Store) CanAcknowledge(statement *keyrenewal.Statement) bool {
 	if s.shares.CheckHealth() != nil || s.GetDecision(statement.ID) != statement.Decision {
 		return false
 	}
-	keyBlock, isVerified, err := s.ReadKeyBlock(statement.ID, statement.Decision.Generation)
+	keyBlock, share, err := s.ReadKeyBlock(statement.ID, statement.Decision.Generation)
 	clear(keyBlock[:])
-	info, _ := s.shares.Stat(statement.ID)
 	// The decision only rises, so it has been the same throughout, and no erasure has taken the block.
-	return err == nil && isVerified && info.Length >= statement.ShareLength && s.GetDecision(statement.ID) == statement.Decision
-}
-
-// isSuperseded reports whether decision rejects generation. A renewal that began after it is still undecided.
-func isSuperseded(generation segment.Generation, decision segment.Decision) bool {
-	return generation != decision.Generation && generation.Number < decision.Number
-}
-
-// HasSuperseded reports whether this server has a generation that decision rejects.
-func (s Store) HasSuperseded(id segment.ID, decision segment.Decision) bool {
-	state := s.table.GetState(id)
-	defer state.Clear()
-	return (!state.IsZero() || !s.shares.IsAbsent(id)) && slices.ContainsFunc(state.ListGenerations(), func(held segment.Generation) bool { return isSuperseded(held, decision) })
-}
-
-// HasLeftover reports whether this server has both the generation of its decision and one that this rejects.
-func (s Store) HasLeftover(id segment.ID) bool {
-	state := s.table.GetState(id)
-	defer state.Clear()
-	return state.HasGeneration(state.Decision.Generation) && s.HasSuperseded(id, state.Decision)
-}
-
-// EraseSuperseded erases the generations that the statements reject. This server has itself received a quorum's acknowledgements of
-// each. It skips a segment whose decision has changed since, or of which it lacks the decided generation.
-func (s Store) EraseSuperseded(statements []keyrenewal.Statement) error {
-	for len(statements) > 0 {
-		count := 0
-		for blankCount := 0; count < len(statements) && blankCount < maxBlankCount; count++ {
-			state := s.table.GetState(statements[count].ID)
-			if state.Clear(); !state.IsOriginalErased {
-				blankCount++
-			}
-		}
-		if err := s.eraseChunk(statements[:count]); err != nil {
-			return err
-		}
-		statements = statements[count:]
-	}
-	return nil
-}
-
-// maxBlankCount bounds the seeks for which the erasure of original key blocks delays the store's other maintenance.
-const maxBlankCount = 32
-
-func (s Store) eraseChunk(statements []keyrenewal.Statement) error {
-	return s.updateTable(keyrenewal.ListIDs(statements), func(states []*keytable.State) error {
-		var blankedIDs []segment.ID
-		for index, state := range states {
-			id, decision := statements[index].ID, statements[index].Decision
-			if state.Decision != decision || !state.HasGeneration(decision.Generation) {
-				continue
-			}
-			state.Blocks = slices.DeleteFunc(state.Blocks, func(block keytable.Block) bool { return isSuperseded(block.Generation, decision) })
-			if !state.IsOriginalErased && isSuperseded(segment.Generation{}, decision) {
-				state.IsOriginalErased, blankedIDs = true, append(blankedIDs, id)
-			}
-		}
-		return s.shares.BlankKeyBlocks(blankedIDs)
-	})
+	return err == nil && share.VerifiedLength >= max(statement.ShareLength, 1) && s.GetDecision(statement.ID) == statement.Decision
 }
 
 // CheckParent fails unless this server may renew the statement's generation: it has accepted the decision, and has no other generation.
@@ -136,29 +83,6 @@ func (s Store) StoreChildren(parents []keyrenewal.Statement, children []keytable
 				return err
 			}
 			state.Blocks = append(state.Blocks, children[index])
-		}
-		return nil
-	})
-}
-
-// EraseOrphans erases the state of each of candidates that has no stored or quarantined share, and returns the other such segments.
-// Repair stores a key block before its rows, so candidates is the result of a call long before.
-func (s Store) EraseOrphans(candidates map[segment.ID]bool) (orphans map[segment.ID]bool, err error) {
-	orphans = map[segment.ID]bool{}
-	var ids []segment.ID
-	for _, id := range s.table.ListIDs() {
-		if isAbsent := s.shares.IsAbsent(id); isAbsent && candidates[id] {
-			ids = append(ids, id)
-		} else if isAbsent {
-			orphans[id] = true
-		}
-	}
-	return orphans, s.updateTable(ids, func(states []*keytable.State) error {
-		for index, state := range states {
-			if s.shares.IsAbsent(ids[index]) {
-				state.Clear()
-				*state = keytable.State{}
-			}
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/share/store/keytable"
+	"github.com/tinmoor/coset/internal/share/store/rowfile"
 )
 
 // CheckDecided returns errcode.ErrStale unless the decision of this server names generation.
@@ -19,14 +21,21 @@ func CheckDecided(id segment.ID, own segment.Decision, generation segment.Genera
 	return nil
 }
 
-// SelectForRepair follows store.Store.ReadBatch. It gives each read the key block of the generation in its element of decisions, which must still
-// be the decided one. The Info of a read gets the mark of an unverified key block, but keeps the verified length of its rows.
-func (s Store) SelectForRepair(reads []store.BatchRead, decisions []segment.Decision) {
+// ReadBatch is that of store.Store for the generations of decisions, which must still be the decided ones afterwards.
+// An Info has the mark of a read only if that covers an unverified key block or unverified rows. Its VerifiedLength is that of the rows.
+func (s Store) ReadBatch(ctx context.Context, order int64, reads []store.BatchRead, decisions []segment.Decision) {
+	s.shares.ReadBatch(ctx, order, reads)
 	var blankIDs []segment.ID
 	for index := range reads {
 		read := &reads[index]
-		if read.Err != nil {
+		if rowHash := decisions[index].Generation.RowHash; read.Info.Length > 0 && read.Info.RowHash != rowHash && ctx.Err() == nil {
+			s.readOtherRows(read, rowHash)
+		}
+		if read.Err = cmp.Or(read.Err, ctx.Err()); read.Err != nil {
 			continue
+		}
+		if read.Offset+int64(len(read.Data)) <= read.Info.VerifiedLength {
+			read.Info.UnverifiedSince = time.Time{}
 		}
 		state := s.table.GetState(read.ID)
 		if read.Err = CheckDecided(read.ID, state.Decision, decisions[index].Generation); read.Err == nil && len(read.KeyBlock) > 0 {
@@ -49,6 +58,25 @@ func (s Store) SelectForRepair(reads []store.BatchRead, decisions []segment.Deci
 		s.shares.CountMissingKeys(len(states))
 		return nil
 	})
+}
+
+// readOtherRows repeats a read of the stored share in the row file with rowHash.
+func (s Store) readOtherRows(read *store.BatchRead, rowHash segment.RunHash) {
+	var file *rowfile.File
+	if read.Info, file = s.findRows(read.ID, &read.Info, rowHash); file == nil {
+		read.Err = errcode.New(errcode.NotFound, "the share of segment %s has rows of another generation", read.ID)
+		return
+	}
+	s.shares.GetQueue().Yield()
+	read.Err = s.shares.ReadRowFile(file, &read.Info.Descriptor, store.ReadRange{Destination: read.KeyBlock}, store.ReadRange{Offset: read.Offset, Destination: read.Data})
+}
+
+// RaiseVerifiedLength is that of store.Store for the Info of a ReadBatch.
+func (s Store) RaiseVerifiedLength(id segment.ID, info *store.Info, length int64) error {
+	if file := s.rowFiles.FindFile(id, info.RowHash); file != nil && file.Number == info.Generation && length >= file.Length {
+		return s.shares.MarkRowFileVerified(id, file.Number)
+	}
+	return s.shares.RaiseVerifiedLength(id, info.Generation, length)
 }
 
 // MarkVerified clears the mark of each key block that has passed a check, unless it was replaced since it was read.
@@ -87,7 +115,7 @@ func (s Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []sto
 	var renewedIDs []segment.ID
 	var positions []int
 	for position, id := range ids {
-		if decisions[position].Number != 0 || s.table.HasState(id) {
+		if ranges[position].RowHash = decisions[position].Generation.RowHash; decisions[position].Number != 0 || s.table.HasState(id) {
 			renewedIDs, positions = append(renewedIDs, id), append(positions, position)
 		}
 	}
@@ -104,8 +132,11 @@ func (s Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []sto
 	})
 	var remaining []store.RepairedRange
 	for _, position := range positions {
+		rebuilt := &ranges[position]
 		if err != nil {
-			isDone[position], ranges[position].Err = true, err
+			isDone[position], rebuilt.Err = true, err
+		} else if stored, isStored := s.shares.Stat(ids[position]); !isDone[position] && isStored && stored.RowHash != rebuilt.RowHash {
+			isDone[position], rebuilt.Err = true, s.writeOtherRows(ctx, order, ids[position], rebuilt)
 		}
 	}
 	for position := range ranges {
@@ -121,6 +152,19 @@ func (s Store) WriteRepairedBatch(ctx context.Context, order int64, ranges []sto
 	}
 }
 
+// writeOtherRows puts rows beside a stored share of another generation, which only a quorum's acknowledgements may erase.
+func (s Store) writeOtherRows(ctx context.Context, order int64, id segment.ID, rebuilt *store.RepairedRange) error {
+	if s.rowFiles.FindFile(id, rebuilt.RowHash) != nil && (rebuilt.Mode == store.Verified || rebuilt.Mode == store.Unverified) {
+		return nil
+	}
+	key := store.PartialKey{ID: id, Attempt: rebuilt.RowHash}
+	isComplete, err := s.shares.WritePartialRows(ctx, order, key, rebuilt)
+	if err != nil || !isComplete {
+		return err
+	}
+	return s.shares.CommitRowFiles([]store.PartialKey{key}, rebuilt.RowHash)
+}
+
 // takeRepairedKey moves the key block of rebuilt to state, and leaves a blank one. isDone means that nothing is left for the store.
 func (s Store) takeRepairedKey(id segment.ID, state *keytable.State, rebuilt *store.RepairedRange, decision segment.Decision) (isDone bool, err error) {
 	if s.shares.IsDead(id) {
@@ -131,8 +175,11 @@ func (s Store) takeRepairedKey(id segment.ID, state *keytable.State, rebuilt *st
 	if err := CheckDecided(id, state.Decision, generation); err != nil {
 		return true, err
 	}
-	if len(rebuilt.KeyBlock) == 0 || generation.IsOriginal() && !state.IsOriginalErased {
-		return len(rebuilt.Data) == 0, nil
+	stored, isStored := s.shares.Stat(id)
+	info, _ := s.findRows(id, &stored, generation.RowHash)
+	hasRows := len(rebuilt.Data) == 0 || info.UnverifiedSince.IsZero() && info.Length >= rebuilt.ShareLength
+	if len(rebuilt.KeyBlock) == 0 || generation.IsOriginal() && !state.IsOriginalErased && stored.RowHash == generation.RowHash {
+		return hasRows, nil
 	}
 	keyBlock := (*segment.KeyBlock)(rebuilt.KeyBlock)
 	if err := s.shares.VerifyKeyBlock(id, rebuilt.Descriptor.Dimension, keyBlock); err != nil {
@@ -142,13 +189,12 @@ func (s Store) takeRepairedKey(id segment.ID, state *keytable.State, rebuilt *st
 	if rebuilt.Mode == store.Unverified || rebuilt.Mode == store.UnverifiedReplacement {
 		block.UnverifiedSince = time.Now().Unix()
 	}
-	info, isStored := s.shares.Stat(id)
-	if stored := state.FindBlock(generation); stored == nil {
+	if previous := state.FindBlock(generation); previous == nil {
 		state.Blocks = append(state.Blocks, block)
-	} else if stored.UnverifiedSince != 0 && (rebuilt.Mode != store.Unverified || !isStored) {
-		*stored = block
+	} else if previous.UnverifiedSince != 0 && (rebuilt.Mode != store.Unverified || info.Length == 0) {
+		*previous = block
 	}
 	keyBlock.Blank()
 	state.IsOriginalErased = state.IsOriginalErased || !isStored && !s.shares.IsQuarantined(id)
-	return len(rebuilt.Data) == 0 || isStored && info.UnverifiedSince.IsZero() && info.Length >= rebuilt.ShareLength, nil
+	return hasRows, nil
 }

@@ -134,7 +134,7 @@ func (c *Collector) planShare(batch *collection, share *dueShare) {
 		if state != catalog.ShareLive {
 			c.Store.Abort(share.id, store.FromRepair)
 		}
-		if share.isDead() && c.Store.GetKeyTable().HasState(share.id) {
+		if share.isDead() && c.Store.HasRenewedData(share.id) {
 			batch.erasure.Dead = append(batch.erasure.Dead, share.id)
 		}
 	case share.isDead():

@@ -10,11 +10,17 @@ var ListGenerations = transport.Endpoint[[]segment.ID, []Generations]{Method: tr
 
 // Generations is what a server holds of one segment. It is zero without a share.
 type Generations struct {
-	// Length is that of the share, and IsOpen that of ShareDetails.
-	Length int64 `cbor:"1,keyasint,omitzero"`
-	IsOpen bool  `cbor:"2,keyasint,omitzero"`
+	// IsOpen is that of ShareDetails.
+	IsOpen bool `cbor:"1,keyasint,omitzero"`
 	// DecisionNumber is that of the server's latest decision.
-	DecisionNumber uint64               `cbor:"3,keyasint,omitzero"`
-	Verified       []segment.Generation `cbor:"4,keyasint,omitempty"`
-	Unverified     []segment.Generation `cbor:"5,keyasint,omitempty"`
+	DecisionNumber uint64 `cbor:"2,keyasint,omitzero"`
+	// Held has an element for each key block.
+	Held []HeldGeneration `cbor:"3,keyasint,omitempty"`
+}
+
+// HeldGeneration has the lengths of ShareDetails for one generation. Both are 0 without its rows.
+type HeldGeneration struct {
+	_                      struct{} `cbor:",toarray"`
+	Generation             segment.Generation
+	Length, VerifiedLength int64
 }

@@ -62,11 +62,7 @@ func (s *Service) handleListGenerations(_ context.Context, peer *identity.Peer, 
 	}
 	answers := make([]shareapi.Generations, len(*ids))
 	for index, id := range *ids {
-		if info, isStored := s.options.Store.Stat(id); isStored {
-			answer := &answers[index]
-			answer.Length, answer.IsOpen, answer.DecisionNumber = info.Length, info.IsOpen, s.generations.GetDecision(id).Number
-			answer.Verified, answer.Unverified = s.generations.ListGenerations(id, &info)
-		}
+		answers[index] = s.generations.ListGenerations(id)
 	}
 	return &answers, nil
 }
@@ -109,7 +105,8 @@ func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, 
 	}
 	s.reportCount.Add(1)
 	// A client of release 0.4.0 takes a share of another generation for a wrong one.
-	if peer.CanAdminister(info.Descriptor.Bucket) && s.generations.GetDecision(request.Segment).Generation == request.Generation {
+	if peer.CanAdminister(info.Descriptor.Bucket) && s.generations.GetDecision(request.Segment).Generation == request.Generation &&
+		info.RowHash == request.Generation.RowHash {
 		s.options.Store.DropCorrupt(request.Segment, fmt.Errorf("reported by %s", peer.Name))
 		return &struct{}{}, s.generations.MarkUnverified(request.Segment, request.Generation)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
+	"github.com/tinmoor/coset/internal/share/store/rowfile"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -83,11 +84,14 @@ func (s *Service) readRanges(ctx context.Context, request *transport.Request, is
 	if err != nil {
 		return transport.Response{}, err
 	}
-	if err := s.fillBody(ctx, request, read, body.GetBytes(), isCachedOnly); err != nil {
-		body.Release()
-		return transport.Response{}, err
+	header, err := s.readGeneration(ctx, request, read, &info, body.GetBytes(), isCachedOnly)
+	if errcode.GetCode(err) == errcode.NotFound && !isCachedOnly {
+		// An erasure may have overlapped the read, on all servers at once.
+		info, _ = s.options.Store.Stat(read.Segment)
+		header, err = s.readGeneration(ctx, request, read, &info, body.GetBytes(), false)
+	} else if errcode.GetCode(err) == errcode.NotFound {
+		err = transport.ErrWouldBlock
 	}
-	header, err := s.selectGeneration(read, &info, body.GetBytes())
 	if err != nil {
 		body.Release()
 		return transport.Response{}, err
@@ -95,8 +99,16 @@ func (s *Service) readRanges(ctx context.Context, request *transport.Request, is
 	return transport.Response{Header: header, Body: body}, nil
 }
 
-// selectGeneration gives body the key block of one generation, and returns the encoded shareapi.ReadResponse.
-func (s *Service) selectGeneration(read *shareapi.ReadRequest, info *store.Info, body []byte) ([]byte, error) {
+// readGeneration fills body from one generation, and returns the encoded shareapi.ReadResponse.
+func (s *Service) readGeneration(ctx context.Context, request *transport.Request, read *shareapi.ReadRequest, info *store.Info, body []byte,
+	isCachedOnly bool) ([]byte, error) {
+	selection, err := s.generations.SelectForRead(read.Segment, info, read.Generation)
+	if err == nil {
+		err = s.fillBody(ctx, request, read, info, selection.RowFile, body, isCachedOnly)
+	}
+	if err != nil {
+		return nil, err
+	}
 	keyBlocks := make([]*segment.KeyBlock, 0, shareapi.MaxRangeCount)
 	for _, shareRange := range read.Ranges {
 		if shareRange.Offset == 0 && shareRange.Length > 0 {
@@ -104,11 +116,10 @@ func (s *Service) selectGeneration(read *shareapi.ReadRequest, info *store.Info,
 		}
 		body = body[shareRange.Length:]
 	}
-	selection, err := s.generations.SelectForClient(read.Segment, info.Descriptor.Dimension, read.Generation, keyBlocks...)
-	if err != nil {
+	if err := s.generations.FinishRead(read.Segment, info.Descriptor.Dimension, &selection, keyBlocks...); err != nil {
 		return nil, err
 	}
-	switch isUnverified := selection.IsUnverified || s.isUnverified(read.Segment, info); {
+	switch isUnverified := selection.IsUnverified || selection.RowFile == nil && s.isUnverified(read.Segment, info); {
 	case !selection.Generation.IsOriginal() || len(selection.Others) > 0:
 		return codec.Marshal(&shareapi.ReadResponse{IsUnverified: isUnverified, Generation: selection.Generation, OtherGenerations: selection.Others}), nil
 	case isUnverified:
@@ -128,14 +139,15 @@ func (s *Service) isUnverified(id segment.ID, info *store.Info) bool {
 }
 
 // fillBody tries the page cache in either mode: a request also leaves its read loop when that is busy.
-func (s *Service) fillBody(ctx context.Context, request *transport.Request, read *shareapi.ReadRequest, body []byte, isCachedOnly bool) error {
+func (s *Service) fillBody(ctx context.Context, request *transport.Request, read *shareapi.ReadRequest, info *store.Info, rowFile *rowfile.File,
+	body []byte, isCachedOnly bool) error {
 	ranges, remaining := make([]store.ReadRange, 0, shareapi.MaxRangeCount), body
 	for _, shareRange := range read.Ranges {
 		ranges = append(ranges, store.ReadRange{Offset: shareRange.Offset, Destination: remaining[:shareRange.Length]})
 		remaining = remaining[shareRange.Length:]
 	}
 	switch {
-	case len(body) <= maxCachedReadLength && s.options.Store.TryReadRanges(read.Segment, ranges...):
+	case rowFile == nil && len(body) <= maxCachedReadLength && s.options.Store.TryReadRanges(read.Segment, ranges...):
 		return nil
 	case isCachedOnly:
 		return transport.ErrWouldBlock
@@ -149,5 +161,8 @@ func (s *Service) fillBody(ctx context.Context, request *transport.Request, read
 		return err
 	}
 	defer release()
+	if rowFile != nil {
+		return s.options.Store.ReadRowFile(rowFile, &info.Descriptor, ranges...)
+	}
 	return s.options.Store.ReadRanges(read.Segment, ranges...)
 }

@@ -38,6 +38,8 @@ type RepairedRange struct {
 	// only the ranges from that length on are needed, and the first of them closes the share. A replacement needs those from its VerifiedLength on.
 	ShareLength int64
 	Mode        RepairMode
+	// RowHash is that of RangeWrite. A stored share with another one is neither extended nor replaced.
+	RowHash segment.RunHash
 	// KeyBlock and Data may be empty. Offset is that of Data in the share.
 	KeyBlock, Data []byte
 	Offset         int64

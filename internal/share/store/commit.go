@@ -10,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store/attributes"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 )
@@ -39,7 +40,7 @@ func (s *Store) joinGroup(group *commitGroup, id segment.ID, write *RangeWrite, 
 		write.setResult(isStored, err)
 		return true
 	}
-	added := newShareRecord(id, write.Descriptor, write.ShareLength, 0, write.IsUnverified)
+	added := newShareRecord(id, write.Descriptor, write.ShareLength, 0, write.IsUnverified, write.RowHash)
 	ranges := []staging.Range{{Offset: write.Offset, Data: buffer.Wrap(write.Data)}}
 	if len(keyBlock) > 0 {
 		ranges = []staging.Range{{Data: buffer.Wrap(keyBlock)}, ranges[0]}
@@ -72,8 +73,9 @@ func (s *Store) checkCommit(id segment.ID) (isStored bool, err error) {
 	return isStored, cmp.Or(err, s.checkNotDead(id))
 }
 
-func newShareRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64, fileNumber uint64, isUnverified bool) record {
+func newShareRecord(id segment.ID, descriptor *segment.Descriptor, shareLength int64, fileNumber uint64, isUnverified bool, rowHash segment.RunHash) record {
 	created := newRecord(id, descriptor, shareLength, fileNumber)
+	created.entry.setAttributes(attributes.Attributes{RowHash: rowHash})
 	if isUnverified {
 		created.entry.unverifiedSince = time.Now().Unix()
 	}
@@ -138,7 +140,7 @@ func (s *Store) commitStaging(staged *staging.Share, inlineRanges []staging.Rang
 		return s.commitExtension(staged)
 	}
 	id, origin := staged.Key.ID, Origin(staged.Key.Origin)
-	added := inlineRecord{newShareRecord(id, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified), inlineRanges}
+	added := inlineRecord{newShareRecord(id, staged.GetDescriptor(), staged.Length, staged.File.Number, staged.IsUnverified, staged.RowHash), inlineRanges}
 	if staged.KeptLength > 0 && staged.IsUnverified {
 		added.entry.setVerifiedLength(staged.KeptLength, added.entry.unverifiedSince)
 	}

@@ -76,7 +76,7 @@ func (e *entry) getDescriptor() segment.Descriptor {
 func (e *entry) getPosition() uint64 { return e.log.number<<32 | uint64(e.recordOffset) }
 
 func (e *entry) getInfo() Info {
-	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, VerifiedLength: e.getVerifiedLength(), Generation: e.getPosition()}
+	info := Info{Descriptor: e.getDescriptor(), Length: e.shareLength, VerifiedLength: e.getVerifiedLength(), Generation: e.getPosition(), RowHash: e.getAttributes().RowHash}
 	if e.unverifiedSince != 0 {
 		info.UnverifiedSince = time.Unix(e.unverifiedSince, 0)
 	}

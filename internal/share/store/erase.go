@@ -49,6 +49,7 @@ func (s *Store) Erase(erasure Erasure) error {
 			s.Abort(id, origin)
 		}
 	}
+	s.DiscardPartialRows(0, func(key PartialKey) bool { return slices.Contains(ids, key.ID) })
 	keyErr := s.eraseKeyStates(ids)
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
@@ -57,6 +58,9 @@ func (s *Store) Erase(erasure Erasure) error {
 		return err
 	}
 	erased := listShareData(records)
+	for _, id := range ids {
+		erased = s.unlistRowFiles(erased, s.rowFiles.ListFiles(id))
+	}
 	for _, share := range s.quarantined.RemoveShares(ids, erasure.Released) {
 		erased.files = append(erased.files, fileKey{name: share.GetFileName()})
 	}
@@ -127,7 +131,7 @@ func (s *Store) checkKnownSharesErased(ids []segment.ID) error {
 		if err != nil {
 			return err
 		}
-		if isIncomplete || isComplete || s.IsQuarantined(id) || s.keyTable.HasState(id) {
+		if isIncomplete || isComplete || s.IsQuarantined(id) || s.HasRenewedData(id) {
 			storedCount++
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/rowfile"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -52,7 +53,8 @@ func (s *Store) checkNoForeignData(since time.Time) error {
 	if names, err = s.selectUnknownFiles(names); err != nil {
 		return err
 	}
-	if err := errors.Join(s.checkNoAddedFiles(names), s.markChangedLogs()); err != nil {
+	_, tableErr := s.keyTable.RepairFile()
+	if err := errors.Join(s.checkNoAddedFiles(names), s.markChangedLogs(), tableErr); err != nil {
 		return err
 	}
 	search.addedNames = nil
@@ -109,6 +111,8 @@ func (s *Store) selectUnknownFiles(names []string) (unknown []string, err error)
 			unknown = append(unknown, name)
 		default:
 			if share, isQuarantined := quarantine.ParseName(name); isQuarantined && !s.quarantined.HasShare(share.ID, share.FileNumber) {
+				unknown = append(unknown, name)
+			} else if file, isRowFile := rowfile.ParseName(name); isRowFile && !slices.Contains(s.rowFiles.ListFiles(file.ID), file) {
 				unknown = append(unknown, name)
 			}
 		}

@@ -79,6 +79,11 @@ func (s *Store) IsAbsent(id segment.ID) bool {
 	return err == nil && !isStored && !s.IsQuarantined(id)
 }
 
+// HasRenewedData reports whether the segment has a state in the key table, or a complete or partial row file.
+func (s *Store) HasRenewedData(id segment.ID) bool {
+	return s.keyTable.HasState(id) || len(s.rowFiles.ListFiles(id)) > 0 || len(s.partials.selectFiles(func(key PartialKey) bool { return key.ID == id })) > 0
+}
+
 // eraseKeyStates waits for a change of the table that began before the tombstones of ids.
 func (s *Store) eraseKeyStates(ids []segment.ID) error {
 	return s.keyTable.Update(ids, func(states []*keytable.State) error {

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
+	"github.com/tinmoor/coset/internal/share/store/rowfile"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
 	"github.com/tinmoor/coset/internal/topology"
@@ -60,6 +61,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{
 		options:        options,
 		files:          fileCache{files: map[fileKey]*openFile{}},
+		partials:       partialTable{files: map[PartialKey]*partialRows{}},
 		unremovedFiles: map[fileKey]struct{}{},
 		quarantined:    quarantine.NewList(nil, 0),
 	}
@@ -118,6 +120,7 @@ type directoryListing struct {
 	fileNumbers              []uint64
 	incompleteFiles          []fileKey
 	quarantined              []quarantine.Share
+	rowFiles                 []rowfile.File
 	hasIndex, isIndexInvalid bool
 }
 
@@ -134,7 +137,7 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 			listing.fileNumbers = append(listing.fileNumbers, number)
 		case scanName(name, logNameFormat, &number, &salt):
 			listing.logs = append(listing.logs, s.newLog(number, salt))
-		case scanName(name, incompleteNameFormat, &number):
+		case scanName(name, incompleteNameFormat, &number), scanName(name, rowfile.PartialNameFormat, &number):
 			listing.incompleteFiles = append(listing.incompleteFiles, fileKey{name: name})
 		case scanName(name, markerNameFormat, &listing.formatVersion, &s.diskID):
 			listing.markerName = name
@@ -151,6 +154,8 @@ func (s *Store) listDirectory() (*directoryListing, error) {
 		default:
 			if share, isValid := quarantine.ParseName(name); isValid {
 				listing.quarantined = append(listing.quarantined, share)
+			} else if file, isValid := rowfile.ParseName(name); isValid {
+				listing.rowFiles = append(listing.rowFiles, file)
 			}
 		}
 	}
@@ -191,7 +196,13 @@ func (s *Store) loadDirectory() error {
 	}
 	s.quarantined = quarantine.NewList(listing.quarantined, LoadState[time.Duration](s, uptimeStateName))
 	dead := slices.DeleteFunc(listing.quarantined, func(share quarantine.Share) bool { return !s.IsDead(share.ID) })
-	_ = s.Erase(Erasure{Released: dead}) // Compact repeats a failed removal.
+	var deadIDs []segment.ID
+	for _, file := range listing.rowFiles {
+		if s.rowFiles.AddFile(file); s.IsDead(file.ID) {
+			deadIDs = append(deadIDs, file.ID)
+		}
+	}
+	_ = s.Erase(Erasure{Dead: deadIDs, Released: dead}) // Compact repeats a failed removal.
 	return nil
 }
 

@@ -172,6 +172,7 @@ func (s *Store) copyFromQuarantine(share *quarantine.Share) error {
 		if err = s.readFile(key, chunk, getFileShareOffset(descriptor.IsExtent)+offset); err == nil {
 			isStored, err = s.writeRange(RangeWrite{
 				Descriptor: &descriptor, Origin: fromQuarantine, IsUnverified: isUnverified, Offset: offset, Data: chunk, ShareLength: share.Length,
+				RowHash: label.entry.getAttributes().RowHash,
 			})
 		}
 		return err

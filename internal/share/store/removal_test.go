@@ -79,6 +79,9 @@ func TestOnlyEraseDestroysIntactShares(t *testing.T) {
 		"zeroGaps: eraseData",
 		// A quorum has another generation of the key block.
 		"blankInLog: modifyLog", "blankInFile: reopenForWriting", "flushPages: OpenReadWrite",
+		// A quorum has another generation of the rows, or the row file is damaged, redundant or incomplete.
+		"PromoteRowFiles: eraseData", "EraseRowFiles: eraseData", "preparePromotion: eraseData", "CommitRowFiles: eraseData", "discardPartial: removeFile",
+		"CommitRowFiles: Rename", "MarkRowFileVerified: Rename", "createPartialFile: createFile", "writePartialRanges: reopenForWriting", "sealPartial: reopenForWriting",
 		// The share was never acknowledged.
 		"finishStaging: removeFile", "writeQuarantineFile: removeFile", "writeBatch: writeZeros",
 		// The name is new, or the range holds no share.

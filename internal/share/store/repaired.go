@@ -50,7 +50,7 @@ func (s *Store) newRepairWrite(added *RepairedRange) RangeWrite {
 	}
 	return RangeWrite{
 		Descriptor: &added.Descriptor, Origin: origin, IsUnverified: added.Mode == Unverified || added.Mode == UnverifiedReplacement,
-		Offset: added.Offset, Data: added.Data, ShareLength: added.ShareLength,
+		Offset: added.Offset, Data: added.Data, ShareLength: added.ShareLength, RowHash: added.RowHash,
 	}
 }
 
@@ -62,6 +62,9 @@ func (s *Store) replaceRecord(added inlineRecord, keptLength int64) error {
 	previous, err := s.findRecords([]segment.ID{added.id})
 	if err != nil {
 		return err
+	}
+	if len(previous) > 0 && previous[0].entry.getAttributes().RowHash != added.entry.getAttributes().RowHash {
+		return newOtherRowsError(added.id)
 	}
 	if len(previous) > 0 && previous[0].entry.unverifiedSince == 0 {
 		return newVerifiedShareError(added.id)
@@ -129,6 +132,10 @@ func (s *Store) clearMark(marked *entry) error {
 	return s.modifyLog(marked.log, func(file vfs.File, _ int64) error { return writeZeros(file, mark) })
 }
 
+func newOtherRowsError(id segment.ID) error {
+	return errcode.New(errcode.Exists, "the stored share of segment %s has rows of another generation", id)
+}
+
 func newChangedShareError(id segment.ID) error {
 	return errcode.New(errcode.Stale, "the share of segment %s changed during its repair", id)
 }
@@ -159,6 +166,9 @@ func (s *Store) startExtentStaging(staged *staging.Share, write *RangeWrite) err
 	stored, isStored, err := s.findEntry(id)
 	if err = cmp.Or(err, s.raiseFormat()); err != nil || !isStored {
 		return err
+	}
+	if stored.getAttributes().RowHash != write.RowHash {
+		return newOtherRowsError(id)
 	}
 	if write.Origin.isReplacing() {
 		if staged.KeptLength = stored.getVerifiedLength(); stored.unverifiedSince == 0 || write.ShareLength <= staged.KeptLength {

@@ -33,6 +33,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/quarantine"
 	"github.com/tinmoor/coset/internal/share/store/readahead"
 	"github.com/tinmoor/coset/internal/share/store/readcache"
+	"github.com/tinmoor/coset/internal/share/store/rowfile"
 	"github.com/tinmoor/coset/internal/share/store/staging"
 	"github.com/tinmoor/coset/internal/share/store/statefile"
 	"github.com/tinmoor/coset/internal/share/store/tombstone"
@@ -75,10 +76,13 @@ type Info struct {
 	// Generation differs after the share was deleted and written again, replaced, extended by repair or compacted.
 	// It ascends in the order of the shares on the disk, and is valid until Close.
 	Generation uint64
+	// RowHash is that of the segment.Generation of the rows.
+	RowHash segment.RunHash
 }
 
 // Usage counts what the store holds.
 type Usage struct {
+	// ShareBytes and UnverifiedCount include the row files.
 	ShareCount, ShareBytes int64
 	// UnverifiedCount counts the shares with an UnverifiedSince.
 	UnverifiedCount int64
@@ -130,6 +134,8 @@ type Store struct {
 	keyTable        *keytable.Table
 	verifyAllBlocks func(id segment.ID, dimension int, offset int64, data []byte) error
 	missingKeyCount atomic.Uint64
+	rowFiles        rowfile.List
+	partials        partialTable
 
 	// maintenanceMutex serializes erasure, quarantine, replacement, compaction and every change of index.
 	maintenanceMutex wait.Mutex
@@ -188,6 +194,13 @@ func (s *Store) GetUsage() Usage {
 	s.entryMutex.RLock()
 	defer s.entryMutex.RUnlock()
 	usage.ShareCount, usage.ShareBytes, usage.UnverifiedCount = s.totals.ShareCount, s.totals.ShareBytes, s.totals.UnverifiedCount
+	for _, id := range s.rowFiles.ListIDs() {
+		for _, file := range s.rowFiles.ListFiles(id) {
+			if usage.ShareBytes += file.Length; file.UnverifiedSince != 0 {
+				usage.UnverifiedCount++
+			}
+		}
+	}
 	return usage
 }
 

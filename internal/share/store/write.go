@@ -52,6 +52,8 @@ type RangeWrite struct {
 	Origin     Origin
 	// IsUnverified gives the share an UnverifiedSince, whatever its other ranges have.
 	IsUnverified bool
+	// RowHash is that of the rows' generation. A range discards the earlier ones of another.
+	RowHash segment.RunHash
 	// ShareLength is negative while it is unknown.
 	Offset, ShareLength int64
 	Data                []byte
@@ -176,7 +178,12 @@ func (s *Store) stageWrite(key staging.Key, write *RangeWrite, mode WaitMode) {
 	if mode == WaitNever && (staged.Length >= 0 || !staged.CanDefer(len(write.Data))) {
 		return
 	}
-	if write.Descriptor.IsExtent {
+	if staged.GetDescriptor() != nil && staged.RowHash != write.RowHash {
+		s.finishStaging(staged)
+		write.setResult(false, newChangedShareError(key.ID))
+		return
+	}
+	if staged.RowHash = write.RowHash; write.Descriptor.IsExtent {
 		if isNeeded, err := s.prepareExtentWrite(staged, write); !isNeeded {
 			write.setResult(err == nil && write.ShareLength <= staged.KeptLength, classifyDiskError(err))
 			return

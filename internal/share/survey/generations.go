@@ -17,11 +17,11 @@ import (
 // maxGenerationCount bounds what one answer can add to a Holdings. An honest server has two, or a few after missed erasures.
 const maxGenerationCount = 16
 
-// Holding lists the share indexes that have one generation of a segment, with all committed rows.
+// Holding lists the share indexes that have one generation of a segment.
 type Holding struct {
 	Generation segment.Generation
-	// Verified is a part of Holders.
-	Holders, Verified mrlrc.ShareSet
+	// Holders are those of KeyHolders that have all committed rows too, and Verified is a part of Holders.
+	KeyHolders, Holders, Verified mrlrc.ShareSet
 }
 
 // Holdings is what some servers have of one segment.
@@ -45,17 +45,17 @@ func (h *Holdings) findIndex(generation segment.Generation) int {
 }
 
 func (h *Holdings) addAnswer(shareIndex int, statement *keyrenewal.Statement, answer *shareapi.Generations) {
-	held := slices.Concat(answer.Verified, answer.Unverified)
-	if answer.Length == 0 || answer.Length < statement.ShareLength || len(held) > maxGenerationCount {
-		return
-	}
-	for position, generation := range held {
-		index := h.findIndex(generation)
+	for _, held := range answer.Held[:min(len(answer.Held), maxGenerationCount)] {
+		index := h.findIndex(held.Generation)
 		if index < 0 {
-			index, h.Generations = len(h.Generations), append(h.Generations, Holding{Generation: generation})
+			index, h.Generations = len(h.Generations), append(h.Generations, Holding{Generation: held.Generation})
 		}
-		if h.Generations[index].Holders.Add(shareIndex); position < len(answer.Verified) {
-			h.Generations[index].Verified.Add(shareIndex)
+		holding := &h.Generations[index]
+		if holding.KeyHolders.Add(shareIndex); held.Length >= statement.ShareLength {
+			holding.Holders.Add(shareIndex)
+		}
+		if min(held.Length, held.VerifiedLength) >= statement.ShareLength {
+			holding.Verified.Add(shareIndex)
 		}
 	}
 	if answer.DecisionNumber > statement.Decision.Number {

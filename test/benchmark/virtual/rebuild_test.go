@@ -23,9 +23,11 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/renewal"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -35,7 +37,7 @@ import (
 var (
 	isMeasured    = flag.Bool("measure", false, "run the benchmark, which needs the runtime that this package's command builds")
 	serverBytes   = flag.Int("server-bytes", 250e6, "bytes of shares on each server")
-	scenarioNames = flag.String("scenarios", "idle-server,server", "comma-separated list of idle-server, server, idle-group and group")
+	scenarioNames = flag.String("scenarios", "idle-server,server", "comma-separated list of server, group, renew-keys and renew-rows, each also with the prefix idle-")
 	hasVoters     = flag.Bool("voters", true, "two of the four helpers are voters, whose disks also sync a record of each read; false leaves their catalog out of the disk model")
 	groupCount    = flag.Int("groups", 5, "number of groups; with 10, the shares of 8 placements alternate on each disk")
 )
@@ -66,7 +68,9 @@ type testbed struct {
 	disks sync.Map
 	// observeFirstJob, if set, is called once when the target next prepares a job.
 	observeFirstJob atomic.Pointer[func()]
-	keys            []string
+	// renewalBytes counts the target's messages of renewal.
+	renewalBytes atomic.Int64
+	keys         []string
 	// data is the contents of every key.
 	data []byte
 }
@@ -77,6 +81,9 @@ func (b *testbed) getDisk(id topology.ServerID) *harddisk.Disk {
 }
 
 func (b *testbed) observeTargetEvent(event transport.TapEvent) {
+	if event.Method >= renewal.PrepareEndpoint.Method && event.Method <= shareapi.ListGenerations.Method {
+		b.renewalBytes.Add(int64(len(event.Header) + len(event.Body)))
+	}
 	if event.Method == repair.PrepareEndpoint.Method {
 		if observe := b.observeFirstJob.Swap(nil); observe != nil {
 			(*observe)()
@@ -171,14 +178,14 @@ func (b *testbed) calibrateRate() float64 {
 	return rate
 }
 
-// measureWithClients is measureRebuild beside ranges. The helpers' caches are small, so that repair does not fill them for the clients.
-func (b *testbed) measureWithClients(name, lost string, rate float64) {
+// measureWithClients calls measure beside ranges. The helpers' caches are small, so that repair does not fill them for the clients.
+func (b *testbed) measureWithClients(measure func(), rate float64) {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	result := make(chan map[time.Time]time.Duration)
 	go func() { result <- b.readRanges(ctx, rate) }()
 	time.Sleep(15 * time.Second)
 	lostAt := time.Now()
-	b.measureRebuild(name, lost)
+	measure()
 	cancel()
 	var healthy, degraded []time.Duration
 	for start, latency := range <-result {
@@ -192,7 +199,7 @@ func (b *testbed) measureWithClients(name, lost string, rate float64) {
 		slices.Sort(latencies)
 		return fmt.Sprintf("%d reads, p50 %d ms, p99 %d ms", len(latencies), latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds())
 	}
-	b.t.Logf("  %.0f ranges/s; healthy: %s; from the loss: %s", rate, formatLatencies(healthy), formatLatencies(degraded))
+	b.t.Logf("  %.0f ranges/s; healthy: %s; from then on: %s", rate, formatLatencies(healthy), formatLatencies(degraded))
 }
 
 func (b *testbed) runScenario(name string) {
@@ -200,15 +207,19 @@ func (b *testbed) runScenario(name string) {
 	if strings.HasSuffix(name, "group") {
 		lost = target.Group.String()
 	}
+	measure := func() { b.measureRebuild(name, lost) }
+	if strings.Contains(name, "renew-") {
+		measure = func() { b.measureRenewal(name, strings.HasSuffix(name, "rows")) }
+	}
 	// The throttles forget the previous clients.
 	time.Sleep(10 * time.Second)
 	if strings.HasPrefix(name, "idle-") {
 		b.dropCaches(parameters)
-		b.measureRebuild(name, lost)
+		measure()
 	} else {
 		parameters.CacheBytes = 16 << 20
 		b.dropCaches(parameters)
-		b.measureWithClients(name, lost, b.calibrateRate())
+		b.measureWithClients(measure, b.calibrateRate())
 	}
 	b.WaitUntilHealthy()
 }

@@ -13,14 +13,14 @@ tests:
       - {series: 'coset_scrub_pass_start_timestamp_seconds{server="old"}', values: 2505600x800}
       - {series: coset_audit_unexported_records, values: 49999999 50000000}
       - {series: coset_retired_disk_exposed_indexes, values: 5 6}
-      - {series: coset_renewal_running_seconds, values: 259199 259200}
+      - {series: coset_renewal_idle_seconds, values: 259199 259200}
     alert_rule_test:
       - {alertname: CosetRenewalStalled, eval_time: 0h}
       - alertname: CosetRenewalStalled
         eval_time: 1h
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: The renewal of shares has been incomplete for 3 days. Run coset doctor.}
+            exp_annotations: {summary: The renewal of shares has made no progress for 3 days. Run coset doctor.}
       - alertname: CosetScrubOverdue
         eval_time: 31d
         exp_alerts:

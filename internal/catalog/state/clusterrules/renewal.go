@@ -1,23 +1,64 @@
 package clusterrules
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // RequestRenewal starts a round for an operator.
-func (t *Rules) RequestRenewal() error {
+func (t *Rules) RequestRenewal(request *keyrenewal.RoundRequest) error {
 	if err := t.Cluster.Map.RequireFormat5("the renewal of shares"); err != nil {
 		return err
 	}
 	t.startRound()
-	t.AppendAudit(catalog.AuditRequestRenewal, "", "", "keys_only=true")
+	cluster, placementCount := t.EditCluster(), 0
+	isAll := request.RenewsRows && len(request.Servers) == 0 && !request.SelectsRetiredDisks
+	if isAll {
+		cluster.Renewal.AllRowsStartTime = cluster.Renewal.StartTime
+	}
+	for _, placement := range cluster.Map.Placements {
+		groups := t.listCopyGroups(placement.ID)
+		if isAll || request.SelectsRetiredDisks && t.hasRetiredHolder(placement.ID) ||
+			slices.ContainsFunc(request.Servers, func(server topology.ServerID) bool { return slices.Contains(groups, server.Group) }) {
+			t.editTotals(placement.ID, func(totals *catalog.PlacementTotals) { totals.RowRound = cluster.Map.RenewalRound })
+			placementCount++
+		}
+	}
+	t.AppendAudit(catalog.AuditRequestRenewal, "", "", fmt.Sprint("row_placement_count=", placementCount))
 	return nil
+}
+
+// hasRetiredHolder reports whether a disk that has left the cluster may hold a share of the placement's oldest segment.
+func (t *Rules) hasRetiredHolder(placement topology.PlacementID) bool {
+	current := queries.CollectCurrentDisks(&t.Cluster.Map)
+	for oldest := range queries.ScanAfter[schema.IndexRecord](&t.View, schema.TableIndex, uint64(placement), 0) {
+		for id, lastSequence := range t.getPlacementHistory(placement).Disks {
+			if !current[id] && schema.GetLastNumber(oldest) <= lastSequence {
+				return true
+			}
+		}
+		break
+	}
+	return false
+}
+
+// endRound also forgets the disks that have only rows from before a placement's round.
+func (t *Rules) endRound() {
+	round := &t.EditCluster().Renewal
+	round.IsRunning, round.RunningSince, round.CompletedStartTime, round.CompletedRowsStartTime = false, 0, round.StartTime, round.AllRowsStartTime
+	for _, placement := range t.Cluster.Map.Placements {
+		if rowRound := t.GetPlacementTotals(placement.ID).RowRound; rowRound != 0 {
+			maps.DeleteFunc(t.getPlacementHistory(placement.ID).Disks, func(_ topology.DiskID, lastSequence uint64) bool { return lastSequence < rowRound })
+		}
+	}
 }
 
 func (t *Rules) startRound() {
@@ -39,8 +80,7 @@ func (t *Rules) AdvanceRenewal() {
 		return totals.DueCount > 0 || totals.HasBatch
 	}
 	if t.Cluster.Renewal.IsRunning && !slices.ContainsFunc(t.Cluster.Map.Placements, hasWork) {
-		round := &t.EditCluster().Renewal
-		round.IsRunning, round.RunningSince, round.CompletedStartTime = false, 0, round.StartTime
+		t.endRound()
 	}
 	if interval := t.Config.Timing.GetRenewalInterval(); t.HasFormat5() && interval > 0 && t.Counters.Clock-t.Cluster.Renewal.StartClock >= interval {
 		t.startRound()
@@ -53,27 +93,33 @@ func (t *Rules) editTotals(placement topology.PlacementID, edit func(*catalog.Pl
 	t.storePlacementTotals(placement, &totals)
 }
 
+func (t *Rules) getDueRounds(record *schema.SegmentRecord, generation *schema.GenerationRecord) schema.Rounds {
+	return generation.GetDueRounds(record.Sequence, t.GetRounds(&t.Cluster.Map, record.Record.Placement))
+}
+
 // takeGenerationRecord removes the generation of an index entry, and returns what the segment's next entry must carry.
 func (t *Rules) takeGenerationRecord(record *schema.SegmentRecord) schema.GenerationRecord {
-	taken, round := t.GetGenerationRecord(&t.Cluster.Map, record), t.Cluster.Map.RenewalRound
+	taken := t.GetGenerationRecord(&t.Cluster.Map, record)
 	if taken != (schema.GenerationRecord{}) {
 		t.DeleteRecord(schema.MakeGenerationKey(record))
 	}
-	if taken.IsDue(record.Sequence, round) {
-		taken.DueRound = round
+	if taken.Due = t.getDueRounds(record, &taken); taken.Due != (schema.Rounds{}) {
 		t.editTotals(record.Record.Placement, func(totals *catalog.PlacementTotals) { totals.DueCount-- })
 	}
 	return taken
 }
 
-func (t *Rules) storeGenerationRecord(record *schema.SegmentRecord, stored schema.GenerationRecord) {
+// storeGenerationRecord reports whether the segment is due.
+func (t *Rules) storeGenerationRecord(record *schema.SegmentRecord, stored schema.GenerationRecord) (isDue bool) {
 	if stored == (schema.GenerationRecord{}) {
-		return
+		return false
 	}
+	stored.Due = t.getDueRounds(record, &stored)
 	t.StoreRecord(schema.MakeGenerationKey(record), &stored)
-	if stored.IsDue(record.Sequence, t.Cluster.Map.RenewalRound) {
+	if isDue = stored.Due != (schema.Rounds{}); isDue {
 		t.editTotals(record.Record.Placement, func(totals *catalog.PlacementTotals) { totals.DueCount++ })
 	}
+	return isDue
 }
 
 // findRenewedPlacement returns the placement, if the caller is in the group that renews it.
@@ -97,14 +143,17 @@ func (t *Rules) StartRenewalBatch(request *keyrenewal.StartRequest) error {
 	if previous := t.GetRenewalBatch(placement.ID); previous.Number != 0 && !previous.IsDecided {
 		return errcode.New(errcode.Stale, "batch %d of placement %d is not decided", previous.Number, placement.ID)
 	}
-	batch := &keyrenewal.Batch{Coordinator: *t.Request.Server, Groups: placement.Groups}
+	if request.RenewsRows && t.Cluster.Map.HasProtectedShares {
+		return errcode.New(errcode.Stale, "no rows are renewed until release-lost-shares, because an extent may be longer than the restored catalog knows")
+	}
+	batch := &keyrenewal.Batch{Coordinator: *t.Request.Server, Groups: placement.Groups, RenewsRows: request.RenewsRows}
 	for position, id := range request.Segments {
 		record := t.FindSegment(id)
 		if placement.Successor != 0 || record == nil || record.Record.Placement != placement.ID || slices.Contains(request.Segments[:position], id) {
 			continue
 		}
 		generation := t.GetGenerationRecord(&t.Cluster.Map, record)
-		if generation.IsDue(record.Sequence, t.Cluster.Map.RenewalRound) &&
+		if due := t.getDueRounds(record, &generation); (request.RenewsRows && due.Rows != 0 || !request.RenewsRows && due.Keys != 0) &&
 			(len(batch.Parents) == 0 || batch.Parents[0].Dimension == record.Record.Descriptor.Dimension) {
 			batch.Parents = append(batch.Parents, record.MakeStatement(id, generation.Decision))
 		}
@@ -125,7 +174,7 @@ func (t *Rules) DecideGenerations(request *keyrenewal.DecideRequest) error {
 	if err != nil {
 		return err
 	}
-	number := t.AllocateSequence()
+	number, hasProgress := t.AllocateSequence(), false
 	for position, choice := range request.Choices[:min(len(request.Choices), len(request.Segments))] {
 		record := t.FindSegment(request.Segments[position])
 		if record == nil || record.Record.Placement != placement.ID || record.Sequence != choice.Sequence ||
@@ -135,9 +184,15 @@ func (t *Rules) DecideGenerations(request *keyrenewal.DecideRequest) error {
 		generation := t.takeGenerationRecord(record)
 		// The successor's groups may have rebuilt the previous generation, and their move could commit.
 		if generation.Decision.Number = number; placement.Successor == 0 || choice.IsRecovery {
+			if choice.Generation.RowHash != generation.Decision.Generation.RowHash {
+				generation.RowNumber = choice.Generation.Number
+			}
 			generation.Decision.Generation = choice.Generation
 		}
-		t.storeGenerationRecord(record, generation)
+		hasProgress = !t.storeGenerationRecord(record, generation) || hasProgress
+	}
+	if hasProgress {
+		t.editTotals(placement.ID, func(totals *catalog.PlacementTotals) { totals.RenewedAt = t.Counters.Clock })
 	}
 	if batch := t.GetRenewalBatch(placement.ID); batch.Number != 0 && !batch.IsDecided {
 		batch.IsDecided = true

@@ -58,8 +58,11 @@ func (v *View) GetStatus() *catalog.Status {
 	counters := v.GetCounters()
 	status.UnexportedAuditCount = int64(cluster.CountAuditRecords(counters.ExportedAuditSequence, counters.AuditSequence))
 	status.DelayEnds = v.getDelayEnds()
-	if status.Renewal.Round = cluster.Renewal; cluster.Renewal.IsRunning {
-		status.Renewal.RunningDuration = counters.Clock - cluster.Renewal.RunningSince
+	status.Renewal.Round = cluster.Renewal
+	for _, totals := range status.Placements {
+		if totals.DueCount > 0 || totals.HasBatch {
+			status.Renewal.IdleDuration = max(status.Renewal.IdleDuration, counters.Clock-max(cluster.Renewal.RunningSince, totals.RenewedAt))
+		}
 	}
 	status.BlockedBuckets = v.ListBlockedBuckets(catalog.MaxListLimit)
 	_, status.ExposedIndexCount = v.findExposingDisks(CollectCurrentDisks(status.Map), 0)

@@ -52,7 +52,7 @@ func (v *View) addGenerations(placement topology.PlacementID, entries []catalog.
 	if len(entries) == 0 {
 		return
 	}
-	round, records := v.GetCluster().Map.RenewalRound, map[uint64]schema.GenerationRecord{}
+	rounds, records := v.GetRounds(&v.GetCluster().Map, placement), map[uint64]schema.GenerationRecord{}
 	for key, record := range ScanRecords[schema.GenerationRecord](v, schema.MakeKey(schema.TableGeneration, uint64(placement), entries[0].Sequence),
 		schema.MakeKey(schema.TableGeneration, uint64(placement), entries[len(entries)-1].Sequence+1)) {
 		records[schema.GetLastNumber(key)] = *record
@@ -60,8 +60,17 @@ func (v *View) addGenerations(placement topology.PlacementID, entries []catalog.
 	for position := range entries {
 		entry := &entries[position]
 		record := records[entry.Sequence]
-		entry.Decision, entry.IsDue = record.Decision, record.IsDue(entry.Sequence, round)
+		due := record.GetDueRounds(entry.Sequence, rounds)
+		entry.Decision, entry.IsKeyDue, entry.AreRowsDue = record.Decision, due.Keys != 0, due.Rows != 0
 	}
+}
+
+// GetRounds returns the latest rounds of a placement.
+func (v *View) GetRounds(clusterMap *topology.Map, placement topology.PlacementID) schema.Rounds {
+	if clusterMap.RenewalRound == 0 {
+		return schema.Rounds{}
+	}
+	return schema.Rounds{Keys: clusterMap.RenewalRound, Rows: v.GetPlacementTotals(placement).RowRound}
 }
 
 // GetGenerationRecord returns the zero value if the segment has none.

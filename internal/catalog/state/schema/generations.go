@@ -12,16 +12,34 @@ const (
 	TableRenewalBatch = 'm' // placement -> keyrenewal.Batch
 )
 
+// Rounds holds the numbers of a round for key blocks and of one for rows.
+type Rounds struct {
+	Keys uint64 `cbor:"1,keyasint,omitzero"`
+	Rows uint64 `cbor:"2,keyasint,omitzero"`
+}
+
 // GenerationRecord accompanies the index entry of a segment that has a decision, or that has moved or grown while it was due.
 type GenerationRecord struct {
 	Decision segment.Decision `cbor:"1,keyasint,omitzero"`
-	// DueRound is the round for which the segment was due when it got its sequence.
-	DueRound uint64 `cbor:"2,keyasint,omitzero"`
+	// Due holds the rounds for which the segment was due when it got its sequence.
+	Due Rounds `cbor:"2,keyasint,omitzero"`
+	// RowNumber is that of the generation with which the rows last changed.
+	RowNumber uint64 `cbor:"3,keyasint,omitzero"`
 }
 
-// IsDue reports whether the segment with the given sequence in the index existed at the start of round, and has no newer generation.
-func (r *GenerationRecord) IsDue(sequence, round uint64) bool {
-	return r.Decision.Generation.Number < round && (sequence < round || r.DueRound == round)
+// GetDueRounds returns the rounds that have yet to renew the segment with the given sequence in the index, or 0 for each that has.
+// current holds the placement's latest rounds.
+func (r *GenerationRecord) GetDueRounds(sequence uint64, current Rounds) Rounds {
+	getDueRound := func(number, earlierRound, round uint64) uint64 {
+		if sequence > round {
+			round = 0
+		}
+		if round = max(round, earlierRound); number < round {
+			return round
+		}
+		return 0
+	}
+	return Rounds{getDueRound(r.Decision.Generation.Number, r.Due.Keys, current.Keys), getDueRound(r.RowNumber, r.Due.Rows, current.Rows)}
 }
 
 func MakeGenerationKey(record *SegmentRecord) []byte {

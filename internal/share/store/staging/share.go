@@ -23,6 +23,7 @@ type Share struct {
 	// Length is negative while it is unknown.
 	Length       int64
 	IsUnverified bool
+	RowHash      segment.RunHash
 	File         File
 	// KeptLength is the prefix of a rebuilt extent that comes from the stored share. If File.IsShared, it is that share's length.
 	KeptLength int64
