@@ -69,6 +69,7 @@ func TestOperateGrantAllowsOnlyListedMutations(t *testing.T) {
 	}
 	require.ElementsMatch(t, []string{
 		"ApplyConfig", "SetGroupState", "SetRepairLimits", "SetQuota", "PublishCertificates", "ConfirmDisksDestroyed", "ConfirmAuditExport", "RecordScrubRequest",
+		"RequestRenewal",
 	}, allowed)
 }
 
