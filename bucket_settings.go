@@ -16,7 +16,10 @@ type BucketSettings struct {
 	VersionExpiry *time.Duration
 	// UploadExpiry aborts the multipart uploads that start from now on at that age, if it is below the cluster's. 0 removes it.
 	UploadExpiry *time.Duration
-	// LifecycleDocument is the S3 configuration from which a gateway derived the expiries, at most 2 KiB. A change of either replaces it.
+	// ExpiryRules replaces the bucket's, with at most 100. They also apply to the versions that exist already, and need catalog format 5.
+	ExpiryRules *[]ExpiryRule
+	// LifecycleDocument is the S3 configuration from which a gateway derived the expiries: at most 2 KiB, or 64 KiB with an ExpiryRule.
+	// A change of any expiry replaces it.
 	LifecycleDocument string
 	// CORS replaces the rules that gateways apply to requests from web pages: at most 100, of 64 KiB together.
 	CORS *[]CORSRule
@@ -24,6 +27,36 @@ type BucketSettings struct {
 	HasUnpinnedRanges *bool
 	// DefaultRetention applies to the versions that are written from now on. Even a zero one needs versioning, and sets BucketInfo.HasLocks.
 	DefaultRetention *DefaultRetention
+}
+
+// ExpiryRule deletes each key that starts with Prefix once its version has been current for Age, also in a write-once bucket.
+// A versioned bucket keeps the version. The delete is late by up to Age/24, or an hour if that is less, and by the catalog's outages.
+type ExpiryRule struct {
+	Prefix string
+	Age    time.Duration
+}
+
+// Lifecycle holds all expiries of a bucket, as BucketSettings has set them.
+type Lifecycle struct {
+	VersionExpiry, UploadExpiry time.Duration
+	ExpiryRules                 []ExpiryRule
+	Document                    string
+}
+
+// GetLifecycle needs any grant on the bucket.
+func (c *Client) GetLifecycle(ctx context.Context, name string) (Lifecycle, error) {
+	bucket, err := callCatalog(ctx, c, c.cluster.Catalog.GetBucket, name)
+	if err != nil {
+		return Lifecycle{}, err
+	}
+	stored := &catalog.ExpiryRules{Document: bucket.LifecycleDocument}
+	if bucket.HasExpiryRules {
+		if stored, err = callCatalog(ctx, c, c.cluster.Catalog.GetExpiryRules, name); err != nil {
+			return Lifecycle{}, err
+		}
+	}
+	rules := convertSlice(stored.Rules, func(rule catalog.ExpiryRule) ExpiryRule { return ExpiryRule{rule.Prefix, rule.Age} })
+	return Lifecycle{bucket.VersionExpiry, bucket.UploadExpiry, rules, stored.Document}, nil
 }
 
 // CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
@@ -44,6 +77,16 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 	}
 	if settings.DefaultRetention != nil {
 		request.DefaultRetention = new(settings.DefaultRetention.toCatalog())
+	}
+	if request.KeepsExpiryRules = settings.ExpiryRules == nil; !request.KeepsExpiryRules {
+		request.ExpiryRules = new(convertSlice(*settings.ExpiryRules, func(rule ExpiryRule) catalog.ExpiryRule {
+			return catalog.ExpiryRule{Prefix: rule.Prefix, Age: rule.Age}
+		}))
+	}
+	if request.SetsExpiryRules() {
+		if err := c.requireFormat5(ctx, "an expiry rule"); err != nil {
+			return err
+		}
 	}
 	if settings.CORS != nil {
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })

@@ -86,7 +86,7 @@ type BucketInfo struct {
 	VersionExpiry time.Duration
 	// KeptCount counts the kept versions and the delete markers, and KeptSize their bytes.
 	KeptCount, KeptSize int64
-	// UploadExpiry and LifecycleDocument are those of BucketSettings.
+	// UploadExpiry and LifecycleDocument are those of BucketSettings. With an ExpiryRule, only GetLifecycle has the document.
 	UploadExpiry      time.Duration
 	LifecycleDocument string
 	// PurgedKeyCount counts the keys that were purged and have not been written since.

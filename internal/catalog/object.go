@@ -232,6 +232,8 @@ type Bucket struct {
 	UploadExpiry time.Duration `cbor:"12,keyasint,omitempty"`
 	// LifecycleDocument is the S3 configuration that set both expiries, or empty. The catalog does not interpret it.
 	LifecycleDocument string `cbor:"13,keyasint,omitempty"`
+	// HasExpiryRules means that ExpiryRulesEndpoint returns some.
+	HasExpiryRules bool `cbor:"122,keyasint,omitempty"`
 	// PurgedKeyCount counts the keys that have a PurgeMarker.
 	PurgedKeyCount int64 `cbor:"10,keyasint,omitempty"`
 	// HasUnpinnedRanges tells gateways to serve each S3 request as a read of its own. It needs format 5.

@@ -33,6 +33,9 @@ const (
 	MaxVersionExpiry = 100 * 365 * 24 * time.Hour
 	// MaxLifecycleSize is small because the document is a part of the bucket's record, which every commit rewrites.
 	MaxLifecycleSize = 2 << 10
+	// MaxExpiryRuleCount limits ExpiryRules. Their document is a part of their record, and has at most MaxExpiryDocumentSize bytes.
+	MaxExpiryRuleCount    = 100
+	MaxExpiryDocumentSize = 64 << 10
 	// MaxRestoreTimeCount is the number of its latest undeletes that the history of a version shows.
 	MaxRestoreTimeCount = 16
 )
@@ -58,13 +61,33 @@ var UnmatchedPurgeMarker = Tag{15: 3}
 // VersionsEndpoint lists versions and delete markers.
 var VersionsEndpoint = newEndpoint[ListVersionsRequest, ListVersionsResponse](0x250, transport.Bulk)
 
+// ExpiryRulesEndpoint returns the rules of a bucket. It needs format 5.
+var ExpiryRulesEndpoint = newEndpoint[BucketReference, ExpiryRules](0x2da, transport.Interactive)
+
+// ExpiryRule deletes each key that starts with Prefix once its current version has that Age.
+type ExpiryRule struct {
+	_      struct{} `cbor:",toarray"`
+	Prefix string
+	Age    time.Duration
+}
+
+// ExpiryRules holds those of a bucket. While it has any, Document takes the place of its LifecycleDocument.
+type ExpiryRules struct {
+	Rules    []ExpiryRule `cbor:"1,keyasint,omitempty"`
+	Document string       `cbor:"2,keyasint,omitempty"`
+}
+
 // ConfigureBucketRequest changes the settings that are not nil.
 type ConfigureBucketRequest struct {
 	Name          string
 	Versioning    *Versioning    `cbor:",omitempty"`
 	VersionExpiry *time.Duration `cbor:",omitempty"`
 	UploadExpiry  *time.Duration `cbor:",omitempty"`
-	// LifecycleDocument replaces the bucket's if either expiry is set.
+	// ExpiryRules replaces the bucket's. It needs format 5, unless it is empty.
+	ExpiryRules *[]ExpiryRule `cbor:",omitempty"`
+	// KeepsExpiryRules is set with a nil ExpiryRules. A gateway of release 0.4.0 sets both expiries without it, to replace the whole lifecycle.
+	KeepsExpiryRules bool `cbor:",omitempty"`
+	// LifecycleDocument replaces the bucket's if ChangesLifecycle holds.
 	LifecycleDocument string `cbor:",omitempty"`
 	// CORS replaces the bucket's rules.
 	CORS              *CORSConfiguration `cbor:",omitempty"`
@@ -73,8 +96,25 @@ type ConfigureBucketRequest struct {
 	DefaultRetention *objectlock.DefaultRetention `cbor:",omitempty"`
 }
 
+// ChangesLifecycle reports whether the request sets any expiry.
+func (r *ConfigureBucketRequest) ChangesLifecycle() bool {
+	return r.VersionExpiry != nil || r.UploadExpiry != nil || r.ExpiryRules != nil
+}
+
+// SetsExpiryRules reports whether the request, which may be nil, has any ExpiryRule.
+func (r *ConfigureBucketRequest) SetsExpiryRules() bool {
+	return r != nil && r.ExpiryRules != nil && len(*r.ExpiryRules) > 0
+}
+
 func (r *ConfigureBucketRequest) validate() error {
-	errs := []error{ValidateBucketName(r.Name), checkRange("size of the lifecycle rules in bytes", len(r.LifecycleDocument), 0, MaxLifecycleSize)}
+	errs, maxDocumentSize := []error{ValidateBucketName(r.Name)}, MaxLifecycleSize
+	if r.SetsExpiryRules() {
+		errs, maxDocumentSize = append(errs, checkRange("count of expiry rules", len(*r.ExpiryRules), 0, MaxExpiryRuleCount)), MaxExpiryDocumentSize
+		for _, rule := range *r.ExpiryRules {
+			errs = append(errs, checkRange("age of an expiry rule", rule.Age, time.Second, MaxVersionExpiry), ValidateKey(cmp.Or(rule.Prefix, "any")))
+		}
+	}
+	errs = append(errs, checkRange("size of the lifecycle rules in bytes", len(r.LifecycleDocument), 0, maxDocumentSize))
 	if r.UploadExpiry != nil {
 		errs = append(errs, checkRange("upload expiry", *r.UploadExpiry, 0, MaxVersionExpiry))
 	}

@@ -5,7 +5,6 @@ import (
 	"encoding/xml"
 	"errors"
 	"net/http"
-	"time"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/cors"
@@ -76,11 +75,11 @@ func (g *Gateway) putBucketLifecycle(r *request) error {
 }
 
 func (g *Gateway) getBucketLifecycle(r *request) error {
-	info, err := g.client.StatBucket(r.Context(), r.bucket)
+	stored, err := g.client.GetLifecycle(r.Context(), r.bucket)
 	if err != nil {
 		return err
 	}
-	document, err := lifecycle.LoadDocument(info)
+	document, err := lifecycle.LoadDocument(stored)
 	if err != nil {
 		return err
 	}
@@ -89,7 +88,7 @@ func (g *Gateway) getBucketLifecycle(r *request) error {
 }
 
 func (g *Gateway) deleteBucketLifecycle(r *request) error {
-	return g.configureBucket(r, coset.BucketSettings{VersionExpiry: new(time.Duration), UploadExpiry: new(time.Duration)})
+	return g.configureBucket(r, lifecycle.NewEmptySettings())
 }
 
 func (g *Gateway) putBucketCORS(r *request) error {

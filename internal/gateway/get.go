@@ -99,8 +99,10 @@ func (g *Gateway) getObject(r *request) error {
 	if metadata, err = body.addMissingMD5(metadata, selected.isPartial); err != nil {
 		return err
 	}
+	if err := r.setTagHeaders(object); err != nil {
+		return err
+	}
 	r.setMetadataHeaders(metadata)
-	r.setTagCount(object)
 	r.writeObjectStatus(info, selected)
 	// If the process ends during the body, the kernel must not end it cleanly.
 	httpserver.SetResetOnClose(r.getConnection(), true)

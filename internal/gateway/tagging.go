@@ -68,14 +68,22 @@ func (r *request) getCopyTags(source *copySource) (coset.Tags, error) {
 	}
 }
 
-// setTagCount omits the header for a range, so that a region query reads no further segment. Tags that cannot be read count as one:
-// the object stays readable, and a program that copies it still asks for them.
-func (r *request) setTagCount(object *coset.PinnedVersion) {
-	if object.GetInfo().TagsID == (coset.TagsID{}) || r.asksForRange() {
-		return
+// setTagHeaders omits the count for a range, so that a region query reads no further segment. Tags that cannot be read count as one:
+// the object stays readable, and a program that copies it still asks for them. MinIO's directive ACCESS asks for the tags themselves.
+func (r *request) setTagHeaders(object *coset.PinnedVersion) error {
+	ctx, isRequested := r.Context(), r.Header.Get("X-Amz-Tagging-Directive") == "ACCESS"
+	if object.GetInfo().TagsID == (coset.TagsID{}) || r.asksForRange() && !isRequested {
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), tagCountTimeout)
-	defer cancel()
-	tags, _ := object.ReadTags(ctx)
-	r.setHeader("x-amz-tagging-count", strconv.Itoa(max(1, len(tags))))
+	if !isRequested {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, tagCountTimeout)
+		defer cancel()
+	}
+	tags, err := object.ReadTags(ctx)
+	if r.setHeader("x-amz-tagging-count", strconv.Itoa(max(1, len(tags)))); !isRequested {
+		return nil
+	}
+	r.setHeader("x-amz-tagging", s3metadata.FormatTags(tags))
+	return err
 }

@@ -30,6 +30,7 @@ func checkTagging(f *fixture) {
 	require.Equal(f, "3", f.requireContents("key", []byte("ACGT")).Header.Get("X-Amz-Tagging-Count"))
 	f.requireStatus(http.StatusOK, "PUT", "key?tagging", formatTagging("consent=GRU"))
 	f.requireTags("key?tagging", "consent", "GRU")
+	require.Equal(f, "consent=GRU", f.requireContents("key", []byte("ACGT"), "X-Amz-Tagging-Directive", "ACCESS").Header.Get("X-Amz-Tagging"))
 	require.Equal(f, etag, f.requireStatus(http.StatusOK, "HEAD", "key", nil).Header.Get("ETag"))
 	require.Equal(f, "consent=GRU", f.requireStatus(http.StatusOK, "GET", "?list-type=2&metadata=true", nil).GetElement("UserTags"))
 

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -150,7 +151,7 @@ func checkVersioning(f *fixture) {
 func checkLifecycle(f *fixture) {
 	for _, elements := range []string{
 		"<Prefix>tmp/</Prefix>", "<Filter><Prefix>tmp/</Prefix></Filter>", "<Filter><Tag><Key>k</Key></Tag></Filter>",
-		"<Expiration><Days>1</Days></Expiration>", "<Transition><Days>1</Days></Transition>",
+		"<Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration>", "<Transition><Days>1</Days></Transition>",
 	} {
 		f.requireError("NotImplemented", "PUT", "?lifecycle", formatLifecycle(elements))
 	}
@@ -160,8 +161,30 @@ func checkLifecycle(f *fixture) {
 	require.Equal(f, "30", stored.GetElement("NoncurrentDays"))
 	f.requireStatus(http.StatusOK, "PUT", "?lifecycle", stored.Body)
 	checkLifecycleRoundTrip(f)
+	checkExpiryRules(f)
 	f.requireStatus(http.StatusNoContent, "DELETE", "?lifecycle", nil)
 	f.requireError("NoSuchLifecycleConfiguration", "GET", "?lifecycle", nil)
+}
+
+func checkExpiryRules(f *fixture) {
+	formatDocument := func(filter, days string, count int) []byte {
+		rule := "<Rule><Status>Enabled</Status>" + filter + "<Expiration><Days>" + days + "</Days></Expiration></Rule>"
+		return []byte(`<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/">` + strings.Repeat(rule, count) + "</LifecycleConfiguration>")
+	}
+	const filter = "<Filter><Prefix>tmp/</Prefix></Filter>"
+	f.requireError("InvalidArgument", "PUT", "?lifecycle", formatDocument(filter, "0", 1))
+	f.requireError("InvalidArgument", "PUT", "?lifecycle", formatDocument(filter, "1", 101))
+	f.requireError("MalformedXML", "PUT", "?lifecycle", formatDocument("<Prefix></Prefix>"+filter, "1", 1))
+	for _, other := range []string{"<Tag><Key>a</Key></Tag>", "<And><Prefix>tmp/</Prefix></And>", "<ObjectSizeLessThan>1</ObjectSizeLessThan>"} {
+		f.requireError("NotImplemented", "PUT", "?lifecycle", formatDocument("<Filter>"+other+"</Filter>", "1", 1))
+	}
+	for _, document := range [][]byte{formatDocument(filter, "7", 100), formatDocument("<Prefix>tmp/</Prefix>", "7", 1)} {
+		f.requireStatus(http.StatusOK, "PUT", "?lifecycle", document)
+		require.Contains(f, string(f.other.requireStatus(http.StatusOK, "GET", "?lifecycle", nil).Body), string(document))
+	}
+	require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{VersionExpiry: new(time.Hour), UploadExpiry: new(time.Hour)}))
+	stored := f.requireStatus(http.StatusOK, "GET", "?lifecycle", nil)
+	require.Equal(f, []string{"", "tmp/", "7", "1"}, append(stored.ListElements("Prefix"), stored.GetElement("Days"), stored.GetElement("NoncurrentDays")))
 }
 
 // Terraform and mc compare the rules that they read with those that they wrote.

@@ -72,6 +72,7 @@ func (w *writer) startUpload(conditions coset.Conditions) error {
 }
 
 func (s *fileSystem) putObject(key string, input io.Reader, isAppend bool, conditions coset.Conditions) (coset.ObjectInfo, error) {
+	var tags coset.Tags
 	if isAppend {
 		previous, err := s.Client.Get(s.ctx, s.Bucket, key)
 		if err != nil {
@@ -81,9 +82,12 @@ func (s *fileSystem) putObject(key string, input io.Reader, isAppend bool, condi
 		if previous.GetInfo().Version != conditions.IfMatch {
 			return coset.ObjectInfo{}, refusal{syscall.ESTALE, "the file was replaced or renamed while it was open for writing"}
 		}
+		if tags, _, err = s.Client.GetTags(s.ctx, s.Bucket, key, conditions.IfMatch); err != nil {
+			return coset.ObjectInfo{}, err
+		}
 		input = io.MultiReader(previous, input)
 	}
-	return s.Client.Put(s.ctx, s.Bucket, key, input, coset.PutOptions{Conditions: conditions})
+	return s.Client.Put(s.ctx, s.Bucket, key, input, coset.PutOptions{Conditions: conditions, Tags: tags})
 }
 
 // finishUpload commits the upload, or aborts it if cause is not nil, and returns the writer's first failure.

@@ -20,6 +20,8 @@ var programs = map[string][]string{
 	"rclone":   {"version"},
 	"s3cmd":    {"--version"},
 	"s5cmd":    {"version"},
+	"minio":    {"--version"},
+	"mc":       {"admin", "--help"}, // Midnight Commander has that name too.
 	"openssl":  {"version"},
 	"python3":  {"-c", "import boto3; print('boto3', boto3.__version__)"},
 }
@@ -39,7 +41,7 @@ func linkPrograms(t *testing.T) string {
 	}
 	missing = append(missing, linkTools(t, directory)...)
 	if len(missing) > 0 {
-		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow and s5cmd. The others are in:\n"+
+		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow, s5cmd and MinIO. The others are in:\n"+
 			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
 	}
 	return directory
@@ -56,7 +58,7 @@ func skipUnlessRequired(t *testing.T, format string, arguments ...any) {
 
 // findProgram prefers the distribution's copy to one on PATH, which may be a version manager's shim that needs its own environment.
 func findProgram(name string, arguments []string) (path, version string) {
-	directories := append(filepath.SplitList(os.Getenv("COSET_INTEROP_PATH")), "/usr/bin", getToolPath("s5cmd/bin"))
+	directories := append(filepath.SplitList(os.Getenv("COSET_INTEROP_PATH")), getToolPath("minio/bin"), "/usr/bin", getToolPath("s5cmd/bin"))
 	for _, directory := range append(directories, filepath.SplitList(os.Getenv("PATH"))...) {
 		path = filepath.Join(directory, name)
 		if output, err := exec.Command(path, arguments...).Output(); err == nil {

@@ -132,6 +132,11 @@ func (c *Client) AbandonSegments(ctx context.Context, request catalog.AbandonReq
 	return err
 }
 
+// GetExpiryRules returns those of a bucket. Any grant on it suffices.
+func (c *Client) GetExpiryRules(ctx context.Context, bucket string) (*catalog.ExpiryRules, error) {
+	return queryVoters(ctx, c, catalog.ExpiryRulesEndpoint, &catalog.BucketReference{Name: bucket}, findEqualValue)
+}
+
 // GetCORS returns the CORS rules of a bucket. Any grant on it suffices.
 func (c *Client) GetCORS(ctx context.Context, bucket string) (*catalog.CORSConfiguration, error) {
 	return queryVoters(ctx, c, catalog.CORSEndpoint, &catalog.BucketReference{Name: bucket}, findEqualValue)

@@ -96,6 +96,7 @@ func (c *controller) run(ctx context.Context) error {
 	locator.Go(func() { c.service.runDeleteMarks(ctx) })
 	locator.Go(func() { c.service.runRevocationSurvey(ctx) })
 	locator.Go(func() { c.service.locks.Run(ctx) })
+	locator.Go(func() { c.service.runExpiry(ctx) })
 	locator.Go(func() { c.service.runArbiterChanges(ctx) })
 	for lastStep := time.Now(); ; {
 		elapsed := time.Since(lastStep)

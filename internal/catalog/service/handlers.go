@@ -90,10 +90,14 @@ func (s *Service) registerBucketQueries() {
 			}
 			return view.ListObjects(request)
 		})
-	registerQuery(s, catalog.BucketEndpoint,
-		func(peer *identity.Peer, request *catalog.BucketReference) error {
-			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
-		},
+	authorizeSettings := func(peer *identity.Peer, request *catalog.BucketReference) error {
+		return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
+	}
+	registerQuery(s, catalog.ExpiryRulesEndpoint, authorizeSettings,
+		func(view *queries.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.ExpiryRules, error) {
+			return view.GetExpiryRules(request.Name)
+		})
+	registerQuery(s, catalog.BucketEndpoint, authorizeSettings,
 		func(view *queries.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.Bucket, error) {
 			return view.GetBucket(request.Name)
 		})

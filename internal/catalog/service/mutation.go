@@ -61,8 +61,8 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.grants.VerifyMutation(s.getMap(), peer, mutation); err != nil {
 		return nil, err
 	}
-	if mutation.UsesExtents() || mutation.UsesTags() || mutation.SetsLocks() {
-		if err := s.getMap().RequireFormat5("an extent, a tag or a lock"); err != nil {
+	if mutation.UsesExtents() || mutation.UsesTags() || mutation.SetsLocks() || mutation.ConfigureBucket.SetsExpiryRules() {
+		if err := s.getMap().RequireFormat5("an extent, a tag, a lock or an expiry rule"); err != nil {
 			return nil, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}

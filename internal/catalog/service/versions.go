@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
+	"github.com/tinmoor/coset/internal/catalog/service/expiry"
 	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -85,14 +86,24 @@ func (s *Service) registerLocks() {
 		Credentials: s.options.Credentials, Server: s.options.Server, Client: s.options.Client, Logger: s.options.Logger,
 		GetSummary: s.machine.GetSummary, Propose: s.proposeCommand, ReadWallClock: s.readWallClock,
 		ListVoters: func() []topology.ServerID { return quorum.ListServers(s.host.GetStatus().Membership.Voters) },
-		ReadState: func(query func(*queries.View)) error {
-			_, err := readLocal(s, func(view *queries.View) struct{} {
-				query(view)
-				return struct{}{}
-			})
-			return err
-		},
+		ReadState:  s.readState,
 	})
+}
+
+func (s *Service) readState(query func(*queries.View)) error {
+	_, err := readLocal(s, func(view *queries.View) struct{} {
+		query(view)
+		return struct{}{}
+	})
+	return err
+}
+
+// runExpiry returns when ctx ends. Only the leader runs it.
+func (s *Service) runExpiry(ctx context.Context) {
+	leader := &expiry.Leader{
+		Logger: s.options.Logger, GetSummary: s.machine.GetSummary, ReadState: s.readState, Propose: s.proposeCommand, GetConfirmedTime: s.locks.GetConfirmedTime,
+	}
+	leader.Run(ctx)
 }
 
 // newChangeFeed precedes the start of the voter, which wakes the result's waiters.

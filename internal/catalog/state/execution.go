@@ -63,6 +63,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		t.MergeLocks(command.MergeLocks)
 	case command.EndLocks != nil:
 		t.EndLocks(*command.EndLocks)
+	case command.ExpireObjects != nil:
+		t.ExpireObjects(command.ExpireObjects)
 	case command.RecordRecovery != nil:
 		t.recordRecovery(command.RecordRecovery)
 	default:

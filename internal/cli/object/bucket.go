@@ -27,6 +27,6 @@ func NewBucketCommand(flags *base.Flags) *cobra.Command {
 		}),
 	}
 	bucket := &cobra.Command{Use: "bucket", Short: "Create, configure and delete buckets"}
-	bucket.AddCommand(create, remove, newBucketVersioningCommand(flags), newBucketRangesCommand(flags), newBucketRetentionCommand(flags))
+	bucket.AddCommand(create, remove, newBucketVersioningCommand(flags), newBucketLifecycleCommand(flags), newBucketRangesCommand(flags), newBucketRetentionCommand(flags))
 	return bucket
 }

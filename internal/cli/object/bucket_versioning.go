@@ -64,11 +64,17 @@ func parseVersioningSettings(states []string, expiryText string, hasExpiry bool)
 	if !hasExpiry {
 		return settings, nil
 	}
-	settings.VersionExpiry = new(time.Duration)
-	if !strings.EqualFold(expiryText, noExpiry) {
-		if err := (*base.PositiveDuration)(settings.VersionExpiry).Set(expiryText); err != nil {
-			return settings, errcode.New(errcode.Invalid, "--expire-after is %q; %v, or %s", expiryText, err, noExpiry)
+	expiry, err := parseExpiry(expiryText)
+	settings.VersionExpiry = &expiry
+	return settings, err
+}
+
+// parseExpiry parses the value of --expire-after. noExpiry gives 0.
+func parseExpiry(text string) (expiry time.Duration, err error) {
+	if !strings.EqualFold(text, noExpiry) {
+		if err := (*base.PositiveDuration)(&expiry).Set(text); err != nil {
+			return 0, errcode.New(errcode.Invalid, "--expire-after is %q; %v, or %s", text, err, noExpiry)
 		}
 	}
-	return settings, nil
+	return expiry, nil
 }

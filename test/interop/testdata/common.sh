@@ -69,3 +69,13 @@ start_gateway() {
 
 # sign_in ISSUER CLIENT_ID PERSON: prints an ID token.
 sign_in() { python3 "$TESTDATA/sign_in.py" "$@"; }
+
+# start_minio: starts a MinIO server for the rest of the script, under the alias old of mc.
+start_minio() {
+	local address
+	address=127.0.0.1:$(python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')
+	trap stop_jobs EXIT
+	MINIO_UPDATE=off MINIO_BROWSER=off MINIO_ROOT_USER=operator MINIO_ROOT_PASSWORD=operator minio server --address "$address" minio-data >minio.log 2>&1 &
+	export MC_HOST_old=http://operator:operator@$address
+	timeout 120 sh -c 'until mc mb old/genomes; do sleep 0.2; done'
+}

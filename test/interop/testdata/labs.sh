@@ -24,3 +24,7 @@ sign_in "$(cat issuer)" coset alice >token.jwt
 printf '%s\n' '[[role]]' 'name = "oncology"' "issuer = \"$(cat issuer)\"" 'audience = "coset"' 'claims = {}' 'buckets = ["cohorts"]' 'actions = ["read"]' >roles.toml
 start_gateway gateway-url --keys roles.toml
 GATEWAY_URL=$(cat gateway-url)
+start_minio
+mc cp --tags 'consent=GRU&site=A 1' --attr sample=P17 cohort/calls.vcf.gz old/genomes/calls.vcf.gz
+head -c 70000000 /dev/zero >parts.bin
+mc cp --tags consent=HMB parts.bin old/genomes/parts.bin

@@ -49,6 +49,8 @@ type Command struct {
 	// EndLocks and MergeLocks need format 5.
 	MergeLocks *LockSurvey       `cbor:"112,keyasint,omitempty"`
 	EndLocks   *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
+	// ExpireObjects needs format 5.
+	ExpireObjects *ExpiredObjects `cbor:"120,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -156,6 +158,21 @@ func NewEndLocksCommand(ends []schema.LockEnd) *Command {
 	command := &Command{EndLocks: new(append([]schema.LockEnd{}, ends...))}
 	for _, end := range ends {
 		command.ConflictKeys = append(command.ConflictKeys, makeConflictKey(end.Bucket, end.Key))
+	}
+	return command
+}
+
+// ExpiredObjects names keys that a catalog.ExpiryRule covered when the leader read them.
+type ExpiredObjects struct {
+	Bucket string
+	Keys   []string
+}
+
+// NewExpireCommand returns the command that carries expired. A tick could not, because it has no conflict keys.
+func NewExpireCommand(expired *ExpiredObjects) *Command {
+	command := &Command{ExpireObjects: expired}
+	for _, key := range expired.Keys {
+		command.ConflictKeys = append(command.ConflictKeys, makeConflictKey(expired.Bucket, key))
 	}
 	return command
 }

@@ -73,6 +73,7 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.DeleteRecord(schema.MakeNameKey(schema.TableCORS, name))
 	t.dropChanges(bucket, bucket.Changes.End)
 	t.markBucketChanged(name)
+	t.storeExpiryRules(bucket, new(catalog.ExpiryRules))
 	t.RevokeBucketGrants(name)
 	t.DeleteLockRecord(bucket.LockSequence)
 	t.Counters.Totals.BucketCount--

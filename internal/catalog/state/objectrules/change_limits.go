@@ -85,7 +85,7 @@ func listSettingNames(request *catalog.ConfigureBucketRequest) (names []string) 
 	if request.Versioning != nil {
 		names = append(names, versioningTombstoneName)
 	}
-	if request.VersionExpiry != nil || request.UploadExpiry != nil {
+	if request.ChangesLifecycle() {
 		names = append(names, lifecycleTombstoneName)
 	}
 	if request.DefaultRetention != nil {

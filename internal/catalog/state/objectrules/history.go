@@ -89,8 +89,12 @@ func (t *Rules) releaseNullVersion(bucket *schema.BucketRecord, key string) {
 func (t *Rules) addDeleteMarker(bucket *schema.BucketRecord, key string) *catalog.VersionSummary {
 	previous := t.FindNewestHistoryEntry(bucket.Name, key)
 	t.releaseNullVersion(bucket, key)
-	// The request's nonce is random, and the sequence tells its markers apart.
-	id := sha256.Sum256(binary.BigEndian.AppendUint64(t.Request.Mutation.RequestID.Nonce[:], t.Counters.Sequence))
+	// A request's nonce is random and an expiry's position is unique. The sequence tells their markers apart.
+	nonce := binary.BigEndian.AppendUint64(nil, uint64(t.Counters.Position))
+	if t.Request != nil {
+		nonce = t.Request.Mutation.RequestID.Nonce[:]
+	}
+	id := sha256.Sum256(binary.BigEndian.AppendUint64(nonce, t.Counters.Sequence))
 	marker := &catalog.VersionSummary{
 		ID: catalog.GetTag(id), ModifiedAt: t.getChangeTime(bucket, key), IsDeleteMarker: true, IsVersioned: bucket.Versioning == catalog.VersioningEnabled,
 	}

@@ -190,9 +190,9 @@ func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteT
 	case isKept(bucket, object):
 		t.keepObject(bucket, target.Key, object)
 		t.removeCurrentObject(bucket, target.Key, object)
-		t.appendVersionAudit(catalog.AuditDelete, bucket.Name, target.Key, catalog.GetTag(object.Head))
+		t.appendVersionAudit(t.getDeleteAction(), bucket.Name, target.Key, catalog.GetTag(object.Head))
 	default:
-		t.destroyVersion(bucket, &schema.HistoryRecord{Key: target.Key, Object: object}, catalog.AuditDelete)
+		t.destroyVersion(bucket, &schema.HistoryRecord{Key: target.Key, Object: object}, t.getDeleteAction())
 	}
 	if bucket.Versioning == catalog.Unversioned {
 		return catalog.DeleteSucceeded, nil

@@ -36,8 +36,11 @@ func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 	if request.UploadExpiry != nil {
 		bucket.UploadExpiry, changes = *request.UploadExpiry, append(changes, fmt.Sprint("upload_expiry=", *request.UploadExpiry))
 	}
-	if request.VersionExpiry != nil || request.UploadExpiry != nil {
-		bucket.LifecycleDocument = request.LifecycleDocument
+	if request.ChangesLifecycle() {
+		t.configureLifecycle(bucket, request)
+	}
+	if request.ExpiryRules != nil && t.HasFormat5() {
+		changes = append(changes, fmt.Sprint("expiry_rule_count=", len(*request.ExpiryRules)))
 	}
 	if request.CORS != nil {
 		t.StoreRecord(schema.MakeNameKey(schema.TableCORS, bucket.Name), request.CORS)

@@ -53,6 +53,14 @@ func (v *View) GetCORS(bucket string) (*catalog.CORSConfiguration, error) {
 	return configuration, nil
 }
 
+// GetExpiryRules returns those of a bucket.
+func (v *View) GetExpiryRules(bucket string) (*catalog.ExpiryRules, error) {
+	_, err := v.GetBucketRecord(bucket)
+	rules := new(catalog.ExpiryRules)
+	v.LoadRecord(schema.MakeNameKey(schema.TableExpiryRules, bucket), rules)
+	return rules, err
+}
+
 // CheckDestruction refuses a caller without the admin grant if the bucket protects its versions.
 func CheckDestruction(bucket *schema.BucketRecord, isAdministrator bool, operation string) error {
 	switch {

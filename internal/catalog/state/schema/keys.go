@@ -18,6 +18,7 @@ const (
 	TableDeadLog          = 'd' // group, cursor -> catalog.Statement
 	TableExpiry           = 'e' // bucket, 0, sequence -> the key of a HistoryRecord
 	TableChange           = 'f' // bucket, 0, sequence -> changelog.Change
+	TableExpiryRules      = '7' // bucket -> catalog.ExpiryRules
 	TableCORS             = 'k' // bucket -> catalog.CORSConfiguration
 	TableHistory          = 'v' // bucket, 0, shifted key, 0, inverted sequence -> HistoryRecord
 	TableVersionID        = 'w' // bucket, 0, shifted key, 0, version ID -> the sequence of a HistoryRecord

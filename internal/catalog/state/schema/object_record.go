@@ -80,6 +80,12 @@ func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 	}
 }
 
+// ComputeAge returns for how long the version has been current, at least. A wrong wall clock at its commit cannot raise that, because
+// positions follow no date; after a restore they do, and the confirmed time bounds it.
+func (r *ObjectRecord) ComputeAge(confirmedTime objectlock.Time, position catalog.Position) time.Duration {
+	return min(time.Duration(confirmedTime)-time.Duration(r.ModifiedAt), time.Duration(position-r.ChangedAt))
+}
+
 func (r *ObjectRecord) HasTags() bool { return r.Tags != segment.ID{} }
 
 // GetTagsID returns zero for a version without tags.

@@ -180,6 +180,8 @@ type changeCounters struct {
 	TombstoneCount int64            `cbor:"44,keyasint,omitempty"`
 	// LastPurgePosition spares most commits the search for a PurgeTombstone.
 	LastPurgePosition catalog.Position `cbor:"45,keyasint,omitempty"`
+	// ExpiryRulesPosition is that of the last change of TableExpiryRules.
+	ExpiryRulesPosition catalog.Position `cbor:"120,keyasint,omitempty"`
 }
 
 func (c *ClusterRecord) GetProtectedEpochEnd() uint64 {
