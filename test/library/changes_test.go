@@ -3,6 +3,7 @@ package library
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,7 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 )
 
-func listChanges(t *testing.T, client *coset.Client, bucket, prefix string, after coset.Cursor) coset.ChangePage {
+func listChanges(t testing.TB, client *coset.Client, bucket, prefix string, after coset.Cursor) coset.ChangePage {
 	t.Helper()
 	page, err := client.ListChanges(t.Context(), bucket, prefix, after)
 	require.NoError(t, err)
@@ -32,7 +33,7 @@ func formatChanges(changes []coset.Change) string {
 }
 
 // startWatcher sends every change after cursor to the result, until the returned function is called.
-func startWatcher(t *testing.T, client *coset.Client, prefix string, cursor coset.Cursor) (_ <-chan coset.Change, stop func()) {
+func startWatcher(t testing.TB, client *coset.Client, prefix string, cursor coset.Cursor) (_ <-chan coset.Change, stop func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	changes := make(chan coset.Change, 100)
 	var watcher sync.WaitGroup
@@ -54,13 +55,13 @@ func startWatcher(t *testing.T, client *coset.Client, prefix string, cursor cose
 	}
 }
 
-func requireNextChange(t *testing.T, changes <-chan coset.Change, expected coset.ObjectInfo, timeout time.Duration) {
+func requireNextChange(t testing.TB, changes <-chan coset.Change, expected coset.ObjectInfo, timeout time.Duration) {
 	t.Helper()
 	select {
 	case change := <-changes:
 		require.Equal(t, []any{expected.Key, expected.Version, expected.Size}, []any{change.Key, change.Version, change.Size})
 	case <-time.After(timeout):
-		require.Failf(t, "no change", "the write of %s did not arrive within %s of virtual time", expected.Key, timeout)
+		require.Failf(t, "no change", "the write of %s did not arrive within %s", expected.Key, timeout)
 	}
 }
 
@@ -148,4 +149,40 @@ func TestWatchersAddNoLogEntriesAndSurviveLostVoters(t *testing.T) {
 			require.Empty(t, changes)
 		}
 	})
+}
+
+// BenchmarkWatchers measures the time from the acknowledgement of a write to its arrival at each watcher, in real time, and the
+// leader's traffic. Each watcher is a client of its own. The writes are 200 ms apart.
+func BenchmarkWatchers(b *testing.B) {
+	for _, watcherCount := range []int{1, 1000} {
+		b.Run(fmt.Sprint(watcherCount), func(b *testing.B) {
+			cluster := clustertest.Start(b, clustertest.Options{})
+			writer, streams := openClient(b, cluster, coset.Options{}), make([]<-chan coset.Change, watcherCount)
+			for index := range streams {
+				client := openClient(b, cluster, coset.Options{})
+				changes, stop := startWatcher(b, client, "", listChanges(b, client, bucket, "", "").Next)
+				defer stop()
+				streams[index] = changes
+			}
+			countLeaderBytes := func() float64 {
+				sentCount, receivedCount := cluster.GetHost(cluster.WaitForLeader()).CountBytes()
+				return float64(sentCount + receivedCount)
+			}
+			time.Sleep(2 * time.Second)
+			var latencies []time.Duration
+			startBytes := countLeaderBytes()
+			for b.Loop() {
+				info, acknowledgedAt := putData(b, writer, "key", nil), time.Now()
+				for _, changes := range streams {
+					requireNextChange(b, changes, info, time.Minute)
+				}
+				latencies = append(latencies, time.Since(acknowledgedAt))
+				time.Sleep(200*time.Millisecond - time.Since(acknowledgedAt))
+			}
+			slices.Sort(latencies)
+			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "median-ms-to-last-watcher")
+			b.ReportMetric(slices.Max(latencies).Seconds()*1000, "max-ms-to-last-watcher")
+			b.ReportMetric((countLeaderBytes()-startBytes)/float64(b.N), "leader-bytes/write")
+		})
+	}
 }

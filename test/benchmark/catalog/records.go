@@ -58,7 +58,8 @@ type nullVersion struct {
 // bucketCounters is a record of the table b.
 type bucketCounters struct {
 	catalog.Bucket
-	UploadCount int64 `cbor:"16,keyasint"`
+	UploadCount int64                  `cbor:"16,keyasint"`
+	Changes     schema.ChangeLogBounds `cbor:"120,keyasint"`
 }
 
 func makeNumberKey(table string, numbers ...uint64) []byte {
@@ -135,6 +136,7 @@ func countObjects(batch *pebble.Batch, last *syntheticObject) error {
 		}),
 		updateRecord(batch, []byte("b"+descriptor.Bucket), func(bucket *bucketCounters) {
 			bucket.ObjectCount, bucket.LogicalBytes = objectCount, logicalBytes
+			bucket.Changes.Start, bucket.Changes.End = last.number, last.number
 		}),
 		updateRecord(batch, []byte("l"+descriptor.Writer), func(usage *catalog.Usage) {
 			usage.Lab, usage.ObjectCount, usage.ObjectBytes = descriptor.Writer, objectCount, logicalBytes

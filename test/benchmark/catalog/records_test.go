@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
@@ -64,5 +65,15 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 		}
 	}
 	require.NoError(t, countObjects(synthetic, object))
+	// The change log does not last. The later task, which has no effect, gives both the same cursor of the queue.
+	for _, batch := range []*pebble.Batch{committed, synthetic} {
+		require.NoError(t, machine.Load(batch))
+		lastTask := &schema.Task{Trim: &schema.ChangeTrimTask{Bucket: "absent"}}
+		require.NoError(t, batch.Set(schema.MakeKey(schema.TableQueue, uint64(3*changelog.MinLifetime)), codec.Marshal(lastTask), nil))
+		for range 3 {
+			_, err = machine.Apply(batch, 0, codec.Marshal(&commands.Command{Tick: new(changelog.MinLifetime)}))
+			require.NoError(t, err)
+		}
+	}
 	require.Equal(t, dumpRecords(t, committed), dumpRecords(t, synthetic))
 }

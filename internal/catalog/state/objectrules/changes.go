@@ -29,7 +29,8 @@ func (t *Rules) markBucketChanged(bucket string) {
 
 func (t *Rules) scheduleChangeTrim(bucket *schema.BucketRecord) {
 	trim := &schema.ChangeTrimTask{Bucket: bucket.Name, End: bucket.Changes.End}
-	bucket.Changes.TrimTaskKey = t.ScheduleTask(t.Counters.Clock+changelog.MinLifetime, &schema.Task{Trim: trim})
+	bucket.Changes.TrimDueAt = t.Counters.Clock + changelog.MinLifetime
+	t.StoreRecord(bucket.MakeTrimTaskKey(), &schema.Task{Trim: trim})
 }
 
 // TrimChanges drops the changes that the log had when due was scheduled, and schedules that for the later ones.
@@ -49,7 +50,7 @@ func (t *Rules) TrimChanges(due *schema.ChangeTrimTask) {
 func (t *Rules) dropChanges(bucket *schema.BucketRecord, end uint64) {
 	if end > bucket.Changes.Start {
 		t.DeleteRange(schema.MakeChangeKey(bucket.Name, bucket.Changes.Start+1), schema.MakeChangeKey(bucket.Name, end+1))
-		t.DeleteRecord(bucket.Changes.TrimTaskKey)
-		bucket.Changes.Start, bucket.Changes.TrimTaskKey = end, nil
+		t.DeleteRecord(bucket.MakeTrimTaskKey())
+		bucket.Changes.Start, bucket.Changes.TrimDueAt = end, 0
 	}
 }

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 )
@@ -12,8 +13,8 @@ type ChangeLogBounds struct {
 	CreatedAt catalog.Position `cbor:"1,keyasint,omitempty"`
 	Start     uint64           `cbor:"2,keyasint,omitempty"`
 	End       uint64           `cbor:"3,keyasint,omitempty"`
-	// TrimTaskKey is that of the log's one ChangeTrimTask, unless the log is empty.
-	TrimTaskKey []byte `cbor:"4,keyasint,omitempty"`
+	// TrimDueAt is that of the log's one ChangeTrimTask, unless the log is empty.
+	TrimDueAt time.Duration `cbor:"4,keyasint,omitempty"`
 }
 
 // ChangeTrimTask drops the changes up to End.
@@ -21,6 +22,12 @@ type ChangeTrimTask struct {
 	_      struct{} `cbor:",toarray"`
 	Bucket string
 	End    uint64
+}
+
+// MakeTrimTaskKey returns the key of the bucket's ChangeTrimTask. It has no sequence, so that the bucket's deletion finds it.
+func (r *BucketRecord) MakeTrimTaskKey() []byte {
+	hash := HashName(r.Name, "")
+	return append(MakeKey(TableQueue, uint64(r.Changes.TrimDueAt)), hash[:]...)
 }
 
 func MakeChangeKey(bucket string, sequence uint64) []byte {
