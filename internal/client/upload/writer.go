@@ -33,7 +33,7 @@ type WriteRequest struct {
 	GetTrailer func() (transfer.Trailer, error)
 	// Commit registers the segment. After errcode.ErrStale, the write starts again.
 	Commit func(context.Context, catalog.WrittenSegment) error
-	// HasNestedWrite means that Commit writes another segment, so it must hold no memory that this write waits for.
+	// HasNestedWrite means that Commit writes another segment, which has its own timeout and must not wait for this one's memory.
 	HasNestedWrite bool
 }
 
@@ -151,8 +151,11 @@ func (a *attempt) isPlacementReplaced(clusterMap *topology.Map) bool {
 
 func (a *attempt) commit(ctx context.Context, request *WriteRequest) error {
 	u := a.uploader
-	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
-	defer cancel()
+	if !request.HasNestedWrite {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
+		defer cancel()
+	}
 	err := request.Commit(ctx, a.getWrittenSegment())
 	if err == nil && a.dimension < a.config.Dimension {
 		u.degradedCount.Add(1)
