@@ -21,9 +21,9 @@ const (
 	batchesPerAllowance = 3
 	efficientBatchRows  = 48
 	// From minOverlappingCount transfers on, each may wait for its one batch without leaving the link or the cores idle.
-	// That batch has up to FullBatchRows, so an S3 part of 8 MiB takes two.
+	// That batch has up to FullBatchRows, so an S3 part of 8 MiB costs each server one message, and at most one seek.
 	minOverlappingCount = 4
-	FullBatchRows       = 112
+	FullBatchRows       = 208
 	// A transfer holds at most allowanceWindowCount times the bytes of the client's window, but may always hold two batches.
 	// That keeps the link busy for most of a second, while one of its batches waits for a TCP retransmission.
 	allowanceWindowCount = 20
