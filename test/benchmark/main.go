@@ -28,6 +28,7 @@ type settings struct {
 	repeatCount, listedKeyCount      int
 	duration                         time.Duration
 	treeFileCount                    int
+	toolFileSize                     int64
 	skipsGateway                     bool
 }
 
@@ -53,6 +54,7 @@ var suites = []suite{
 	{"gateway-parts-disk", false, measureGatewayParts},
 	{"gateway-mix-disk", false, measureGatewayMix},
 	{"gateway-overhead-tmpfs", true, measureGatewayOverhead},
+	{"gateway-tools-tmpfs", true, measureTools},
 	{"gateway-ranges-tmpfs", true, measureGatewayRanges},
 	{"gateway-small-disk", false, measureGatewaySmallFiles},
 	{"gateway-memory-tmpfs", true, measureGatewayMemory},
@@ -69,6 +71,7 @@ func main() {
 	flag.IntVar(&options.treeFileCount, "files", 100_000, "number of files in the tree suite")
 	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
 	flag.IntVar(&options.listedKeyCount, "keys", 1_000_000, "size of the largest bucket whose listing is measured")
+	flag.Int64Var(&options.toolFileSize, "tool-bytes", gigabyte, "size of the file in the suite gateway-tools-tmpfs")
 	flag.BoolVar(&options.skipsGateway, "skip-gateway", false, "leave out the suites of the S3 gateway")
 	pattern := flag.String("suites", "", "regular expression that selects suites by name")
 	flag.Parse()

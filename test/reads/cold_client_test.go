@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
@@ -76,6 +77,27 @@ func TestRoundTripsAndConnectionsOfNewClients(t *testing.T) {
 		cluster.SetZoneLinks(memnet.Link{Delay: roundTrip / 2})
 		time.Sleep(2 * time.Second)
 		checkClients(clustertest.LabOptions{Name: "inside", Zone: new(2)}, 1)
+	})
+}
+
+func TestRoundTripsOfMultipartUpload(t *testing.T) {
+	runWithLab(t, clustertest.Options{}, func(lab *distantLab, _ *coset.Client, _ *clustertest.Cluster) {
+		data := clienttest.GenerateData("part", 100_000)
+		upload, err := lab.CreateUpload(lab.Context(), bucket, "key", nil)
+		require.NoError(lab, err)
+		parts := make([]coset.PartInfo, 2)
+		for index := range parts {
+			assert.Equal(lab, 2, lab.measureCost(func() {
+				parts[index], err = lab.PutPart(lab.Context(), upload, index+1, bytes.NewReader(data), coset.PartOptions{MD5SizeLimit: 1 << 30})
+			}).countRoundTrips(), "part %d", index+1)
+			require.NoError(lab, err)
+		}
+		assert.Equal(lab, 2, lab.measureCost(func() {
+			_, err = lab.ComputeUploadMD5(lab.Context(), upload, parts)
+			require.NoError(lab, err)
+			_, err = lab.CompleteUpload(lab.Context(), upload, parts, coset.CompleteOptions{})
+		}).countRoundTrips(), "the completion")
+		require.NoError(lab, err)
 	})
 }
 
