@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"crypto/tls"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -78,6 +79,10 @@ func TestStalledTLSDownloadsKeepMemoryLimit(t *testing.T) {
 			require.NoError(t, err)
 		}
 		time.Sleep(stallTimeout)
+		_, err := connections[0].Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF, "the longest stall")
+		_, err = connections[downloadCount-1].Read(make([]byte, 1))
+		require.NoError(t, err)
 		usedBytes := measureLiveBytes()
 		for _, connection := range connections {
 			require.NoError(t, connection.Close())
@@ -85,7 +90,7 @@ func TestStalledTLSDownloadsKeepMemoryLimit(t *testing.T) {
 		time.Sleep(time.Second)
 		usedBytes -= measureLiveBytes()
 		require.Less(t, usedBytes, int64(MinMemoryLimit))
-		require.Zero(t, g.stalledDownloadCount.Load())
+		require.Zero(t, g.stalledDownloads.Len())
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/gateway/admission"
 	"github.com/tinmoor/coset/internal/gateway/byterange"
+	"github.com/tinmoor/coset/internal/httpserver"
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
@@ -21,8 +22,7 @@ const (
 	// meanwhile. At most one runs per memoryPerLongDownload of the memory limit.
 	longDownloadSize      = 1 << 20
 	memoryPerLongDownload = 512_000
-	// A shorter download rarely stalls. None of minStallingSize or more starts while one per memoryPerStalledDownload has stalled.
-	minStallingSize          = 16 << 10
+	// A shorter download rarely stalls, and is never refused. Beyond one per memoryPerStalledDownload, the longest stall ends in a reset.
 	memoryPerStalledDownload = 1_000_000
 
 	// The first largeBlockDownloadCount long downloads use large blocks, which need fewer system calls.
@@ -49,7 +49,7 @@ const (
 //
 // While the client does not read, the download is suspended: it releases its read-ahead and its
 // reservation, and later continues from the same version. So idle responses, which htslib leaves
-// open, cannot starve other requests, and none has to be cut off. Likewise, downloads take turns
+// open, cannot starve other requests, and no long one has to be cut off. Likewise, downloads take turns
 // when more of them run than the budget admits.
 type download struct {
 	gateway    *Gateway
@@ -62,7 +62,6 @@ type download struct {
 	drainTime  time.Duration   // spent in writes after the time slice of reader
 	firstBlock []byte
 	rank       int64 // number of long downloads, with this one, at its start; 0 for a short download
-	hasStalled bool  // set if it counts in stalledDownloadCount
 }
 
 func (d *download) getFirstBlockKey() blockKey {
@@ -79,8 +78,6 @@ func (d *download) start() error {
 		if limit := d.gateway.options.MemoryLimit / memoryPerLongDownload; d.rank > limit {
 			return admission.NewRefusal(fmt.Sprintf("The gateway already serves %d long downloads.", limit))
 		}
-	} else if count := d.gateway.stalledDownloadCount.Load(); d.remaining.Length >= minStallingSize && count >= d.gateway.options.MemoryLimit/memoryPerStalledDownload {
-		return admission.NewRefusal(fmt.Sprintf("The clients of %d short downloads do not read them.", count))
 	}
 	if d.takeCachedBlock(); d.remaining.Length == 0 {
 		return nil
@@ -203,17 +200,25 @@ func (d *download) writeBlock(block []byte) error {
 	timer := time.AfterFunc(stallTimeout, func() {
 		d.closeReader()
 		d.request.reservation.Release()
-		if d.rank == 0 && !d.hasStalled {
-			d.hasStalled = true
-			d.gateway.stalledDownloadCount.Add(1)
+		if d.rank == 0 {
+			d.gateway.addStalledDownload(d)
 		}
 		close(suspended)
 	})
 	err := d.request.writeBody(block)
 	if !timer.Stop() {
 		<-suspended
+		d.gateway.stalledDownloads.Remove(d)
 	}
 	return err
+}
+
+func (g *Gateway) addStalledDownload(d *download) {
+	if g.stalledDownloads.Add(d, d.request.getConnection()); int64(g.stalledDownloads.Len()) > g.options.MemoryLimit/memoryPerStalledDownload {
+		if _, connection, _ := g.stalledDownloads.RemoveOldest(); connection != nil {
+			httpserver.CloseWithReset(connection)
+		}
+	}
 }
 
 func (d *download) openReader() (err error) {
@@ -243,8 +248,6 @@ func (d *download) close() {
 	d.closeReader()
 	if d.rank > 0 {
 		d.gateway.longDownloadCount.Add(-1)
-	} else if d.hasStalled {
-		d.gateway.stalledDownloadCount.Add(-1)
 	}
 }
 

@@ -13,10 +13,13 @@ import (
 	"hash/maphash"
 	"log/slog"
 	"math"
+	"net"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
@@ -85,8 +88,8 @@ type Gateway struct {
 	// Reads and writes are admitted separately, so that stalled uploads cannot block reads.
 	readBudget, writeBudget *admission.Budget
 	longDownloadCount       atomic.Int64
-	// stalledDownloadCount counts the other downloads that have been suspended.
-	stalledDownloadCount atomic.Int64
+	// stalledDownloads holds the other downloads while they are suspended.
+	stalledDownloads *lru.Cache[*download, net.Conn]
 }
 
 // GetClientMemoryLimit returns the part of a gateway's memory limit that belongs to its client's transfers.
@@ -109,6 +112,7 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		return nil, err
 	}
 	connectionLimit := int(min(maxConnectionCount, options.MemoryLimit/memoryPerConnection))
+	stalledDownloads, _ := lru.New[*download, net.Conn](maxConnectionCount) // It fails only for a size below 1.
 	return &Gateway{
 		keys:        keys,
 		signIn:      sts.NewService(keys),
@@ -123,6 +127,8 @@ func New(client *coset.Client, options Options) (*Gateway, error) {
 		readChecker: readpin.NewChecker(client),
 		readBudget:  admission.NewBudget(options.MemoryLimit / 6),
 		writeBudget: admission.NewBudget(options.MemoryLimit / 6),
+
+		stalledDownloads: stalledDownloads,
 	}, nil
 }
 

@@ -81,6 +81,7 @@
 - [What sync may reuse](sync-verification.md)
 - [Where the time of the main job goes](time-breakdown.md)
 - [Timers that an election or a restart reset](timers-across-elections.md)
+- [What limited transfers after extents](transfer-limits.md)
 - [The transport](transport.md)
 - [One history for every point in time](undelete-aliases.md)
 - [Continuing a listing of versions after a delete](version-listing.md)

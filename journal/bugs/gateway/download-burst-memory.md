@@ -28,4 +28,4 @@ A stalled download releases its reservation, but keeps its stacks, its TLS buffe
 Two fixes were considered, and neither was built. A quarter of the connections would reset those of a burst that now wait or get 503. A 503 for each new download while many are stalled would let
 idle responses block all reads, and htslib never retries. Neither accounts for the executable.
 
-`TestKnownBugTLSDownloadsExceedMemoryLimit` measures the live heap and stacks of 2,000 stalled downloads that share one block.
+[A later fix](../../decisions/transfer-limits.md#the-gateways-memory) resets the longest stall. `TestStalledTLSDownloadsKeepMemoryLimit` measures the live heap and stacks of 2,000 stalled downloads that share one block.
