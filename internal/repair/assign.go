@@ -26,7 +26,7 @@ const (
 type RoleOptions struct {
 	// IsUp, if set, excludes the servers other than members for which it is false.
 	IsUp func(topology.ServerID) bool
-	// Suspects get a role only if there is no plan without them.
+	// Suspects get a role only if there is no plan without them. The last ones get it first.
 	Suspects []topology.ServerID
 	// Voters are the last choice as dealers and collectors, because every read waits for them.
 	Voters []topology.ServerID
@@ -36,7 +36,7 @@ type RoleOptions struct {
 	Rotation int
 	// Variation, unless it is 0, seeds a random choice of all roles.
 	Variation uint64
-	// FailureCount counts the failed attempts of the job, and MismatchCount those that ended in ErrMismatch.
+	// FailureCount counts the failed attempts of the job that no crash explains, and MismatchCount those that ended in ErrMismatch.
 	FailureCount, MismatchCount int
 	// OmitsRelays makes the members deal the key's pad themselves.
 	OmitsRelays bool
@@ -90,9 +90,13 @@ func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
 	if p.IsLocal() {
 		assign = r.assignLocalRoles
 	}
-	for _, r.isAllowed = range []func(topology.ServerID) bool{isTrusted, isUp} {
+	for suspects := options.Suspects; ; suspects = suspects[:len(suspects)/2] {
+		r.isAllowed = func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(suspects, server) }
 		if assign() {
 			return nil
+		}
+		if len(suspects) == 0 {
+			break
 		}
 	}
 	return errcode.New(errcode.Unavailable, "the servers that are up are too few, or in too few groups, to deal secret pads")

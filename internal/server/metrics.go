@@ -138,7 +138,7 @@ func (c metricsCollector) collectTraffic(sink metricSink) {
 	}
 	statistics := c.TransportServer.GetStats()
 	sink.addGauge("connections", "Open incoming connections.", float64(statistics.ConnectionCount), nil)
-	sink.addGauge("request_memory_bytes", "Memory held by requests and responses.", float64(statistics.RequestMemory), nil)
+	sink.addGauge("request_memory_bytes", "Memory held by requests, responses and repair jobs.", float64(statistics.RequestMemory), nil)
 	sink.addCounter("overload_refusals_total", "Requests refused because of overload.", statistics.RefusalCount, nil)
 	sink.addCounter("handshakes_total", "Incoming TLS handshakes.", statistics.HandshakeCount, nil)
 }

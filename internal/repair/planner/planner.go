@@ -3,6 +3,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -35,7 +36,7 @@ func GetOrdinal(clusterMap *topology.Map, placement *topology.Placement, zone in
 	return ordinal
 }
 
-// BuildJob returns the job for ranges of batch. rotation counts the placement's jobs, and failureCount the failed attempts of this one.
+// BuildJob returns the job for ranges of batch. rotation counts the placement's jobs, and failureCount is that of repair.RoleOptions.
 func (p *Planner) BuildJob(batch *Batch, ranges *repair.Ranges, rotation, failureCount int) (*repair.Job, error) {
 	plan := repair.Plan{
 		Dimension: batch.Code.GetDimension(), Targets: p.selectTargets(batch), Helpers: p.selectHelpers(batch),
@@ -46,7 +47,7 @@ func (p *Planner) BuildJob(batch *Batch, ranges *repair.Ranges, rotation, failur
 	}
 	options := repair.RoleOptions{
 		IsUp:     func(server topology.ServerID) bool { return p.ClusterMap.GetServer(server).Up },
-		Suspects: slices.AppendSeq(slices.Clone(batch.Suspects), maps.Keys(p.FailedAt)), Voters: p.ClusterMap.Voters,
+		Suspects: slices.Concat(batch.Suspects, p.listFailedServers()), Voters: p.ClusterMap.Voters,
 		Ordinal: p.Ordinal, Rotation: rotation, Variation: p.Variation, FailureCount: failureCount, MismatchCount: p.MismatchCount,
 		// A lying relay could frame a holder. A check that follows a rebuild is too short to make up for the handshakes without relays.
 		OmitsRelays: p.OmitsRelays || batch.Kind != Rebuild && (batch.Kind != Check || !batch.FollowsRebuild),
@@ -118,7 +119,7 @@ func (p *Planner) orderCandidates(servers []topology.ServerID) {
 }
 
 // selectWitnesses returns the holders that take part in the check of a job with helpers: all others, also the source of a
-// move. A Rebuild omits the servers that have failed a job recently only if the check verifies its result without them.
+// move. A Rebuild omits a server that has failed a job recently only if the check verifies its result without it.
 func (p *Planner) selectWitnesses(batch *Batch, helpers []topology.ServerID) []topology.ServerID {
 	witnesses := RemoveServers(batch.Holders, helpers)
 	if batch.Kind != Rebuild {
@@ -128,11 +129,18 @@ func (p *Planner) selectWitnesses(batch *Batch, helpers []topology.ServerID) []t
 		return nil
 	}
 	witnesses = slices.DeleteFunc(witnesses, p.Accusations.IsExcluded)
-	responsive := slices.DeleteFunc(slices.Clone(witnesses), func(server topology.ServerID) bool { return !p.FailedAt[server].IsZero() })
-	if repair.CanVerify(p.Config, p.Config.GetShareIndexes(slices.Concat(helpers, responsive)), batch.Code.GetDimension()) {
-		return responsive
+	for _, failed := range p.listFailedServers() {
+		remaining := RemoveServers(witnesses, []topology.ServerID{failed})
+		if repair.CanVerify(p.Config, p.Config.GetShareIndexes(slices.Concat(helpers, remaining)), batch.Code.GetDimension()) {
+			witnesses = remaining
+		}
 	}
 	return witnesses
+}
+
+// listFailedServers returns those of FailedAt, the most recent first.
+func (p *Planner) listFailedServers() []topology.ServerID {
+	return slices.SortedFunc(maps.Keys(p.FailedAt), func(a, b topology.ServerID) int { return cmp.Or(p.FailedAt[b].Compare(p.FailedAt[a]), a.Compare(b)) })
 }
 
 // RemoveServers returns a copy of servers without removed.

@@ -42,6 +42,8 @@ var errJobTooLarge = errors.New("the job exceeds the limit after crashes")
 type jobState struct {
 	planner.RetryState
 	failureCount, unlocatedCount, unexplainedCount int
+	// crashCount is the part of failureCount that isCrash explains.
+	crashCount int
 }
 
 // nextStep is what follows a failed attempt.
@@ -81,12 +83,12 @@ func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *plann
 	current.OmitsRelays = current.OmitsRelays || s.relayBackoff.isActive()
 	return &planner.Planner{
 		Config: s.options.Credentials.GetConfig(), ClusterMap: s.options.Catalog.GetCachedMap(), Ordinal: run.ordinal, RetryState: current,
-		FailedAt: s.suspects.getFailureTimes(),
+		FailedAt: s.suspects.getFailureTimes(s.options.Catalog.GetCachedMap()),
 	}
 }
 
-// planJob plans the attempt that follows failureCount failed ones.
-func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount int, current planner.RetryState) (*repair.Job, error) {
+// planJob plans the attempt that follows those of state.
+func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, state *jobState) (*repair.Job, error) {
 	var rotation int
 	var priority throttle.Priority
 	s.withLock(func() {
@@ -99,12 +101,12 @@ func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, failureCount i
 		if run.round == nil {
 			return
 		}
-		priority.RiskLevel, priority.UrgencyLevel = throttle.GetRiskLevel(run.Margin), failureCount+run.round.failureCount
+		priority.RiskLevel, priority.UrgencyLevel = throttle.GetRiskLevel(run.Margin), state.failureCount+run.round.failureCount
 		if s.deadline.isLate {
 			priority.UrgencyLevel++
 		}
 	})
-	job, err := s.newPlanner(run, current).BuildJob(run.Batch, ranges, rotation, failureCount)
+	job, err := s.newPlanner(run, state.RetryState).BuildJob(run.Batch, ranges, rotation, state.failureCount-state.crashCount)
 	job.Priority = priority
 	return job, err
 }
@@ -132,7 +134,7 @@ func (s *Scheduler) runAttempts(run *batchRun, ranges *repair.Ranges, job *repai
 	ctx, start := run.ctx, time.Now()
 	for delay := attemptDelay; ranges.ByteCount > 0; delay, job = min(2*delay, maxAttemptDelay), nil {
 		if job == nil {
-			if job, err = s.planJob(run, ranges, state.failureCount, state.RetryState); err != nil {
+			if job, err = s.planJob(run, ranges, state); err != nil {
 				return err
 			}
 		}
@@ -272,6 +274,17 @@ func (s *Scheduler) removeLostSegments(run *batchRun, job *repair.Job, ranges *r
 	return len(ranges.Items) < len(job.Items)
 }
 
+// isCrash reports whether the coordinator itself sees that the participant which err names is gone. The failure is then no reason to
+// suspect a lying processing node or relay.
+func (s *Scheduler) isCrash(job *repair.Job, err error) bool {
+	failure, isFailure := errors.AsType[*repair.JobError](err)
+	if !isFailure || !slices.Contains(job.Plan.ListParticipants(), failure.Server) {
+		return false
+	}
+	_, down := s.splitByLiveness([]topology.ServerID{failure.Server})
+	return len(down) > 0 || !s.options.Client.GetLoad(failure.Server).IsConnected
+}
+
 // handleJobError records the server that err names, and reports whether another plan may succeed without a new probe.
 func (s *Scheduler) handleJobError(run *batchRun, job *repair.Job, err error, state *jobState) bool {
 	failure, isFailure := errors.AsType[*repair.JobError](err)
@@ -279,7 +292,10 @@ func (s *Scheduler) handleJobError(run *batchRun, job *repair.Job, err error, st
 	if !isFailure {
 		return (!run.IsLocal() || hasOutsiders) && errors.Is(err, repair.ErrMismatch)
 	}
-	s.suspects.addServer(failure.Server)
+	isCrash := s.isCrash(job, err)
+	if s.suspects.addFailure(failure.Server, isCrash); isCrash {
+		state.crashCount++
+	}
 	s.withLock(func() { run.stream.crashes.recordFailure(time.Now(), failure.Server) })
 	if slices.Contains(job.Plan.Witnesses, failure.Server) {
 		state.Accusations.AddServers(failure.Server)

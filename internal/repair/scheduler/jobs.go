@@ -193,7 +193,7 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 	var job *repair.Job
 	admitted, err := s.admitJob(ctx, first, all.ByteCount)
 	if err == nil {
-		if job, err = s.planJob(first, all, 0, s.getRetryState(first)); err != nil {
+		if job, err = s.planJob(first, all, &jobState{RetryState: s.getRetryState(first)}); err != nil {
 			admitted.releaseAll()
 		}
 	}

@@ -44,7 +44,11 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted ad
 		}
 	}}.RunJob(attemptContext, job)
 	duration := time.Since(start)
-	if len(job.Plan.Relays) > 0 && ctx.Err() == nil {
+	if cause, isCancelled := errors.AsType[*repair.JobError](context.Cause(attemptContext)); err != nil && isCancelled && ctx.Err() == nil {
+		err = cause
+	}
+	failure, _ := errors.AsType[*repair.JobError](err)
+	if len(job.Plan.Relays) > 0 && ctx.Err() == nil && (!s.isCrash(job, err) || slices.Contains(job.Plan.Relays, failure.Server)) {
 		s.relayBackoff.recordAttempt(duration, err)
 	}
 	if err == nil {
@@ -52,9 +56,6 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted ad
 		if longest.isOutlier(&job.Plan, duration) {
 			s.suspects.addServer(longest.server)
 		}
-	}
-	if cause, isCancelled := errors.AsType[*repair.JobError](context.Cause(attemptContext)); err != nil && isCancelled && ctx.Err() == nil {
-		return cause
 	}
 	return err
 }

@@ -123,7 +123,7 @@ func (s *Scheduler) finishRound(ctx context.Context, r *round, planErr error) bo
 func (s *Scheduler) planBatches(r *round) ([]*planner.Batch, error) {
 	config, full, failureCount := s.options.Credentials.GetConfig(), s.getFullIndexes(), r.failureCount
 	var suspected, excluded mrlrc.ShareSet
-	for server := range s.suspects.getFailureTimes() {
+	for server := range s.suspects.getFailureTimes(s.options.Catalog.GetCachedMap()) {
 		if server.Group == s.group && failureCount > 0 {
 			suspected.Add(config.Shape.GetIndex(s.zone, int(server.Slot)))
 		}

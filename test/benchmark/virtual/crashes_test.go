@@ -69,20 +69,26 @@ func (b *testbed) listCrashCandidates(role string) []topology.ServerID {
 	config := b.GetConfig()
 	return slices.DeleteFunc(config.ListServers(), func(id topology.ServerID) bool {
 		isInZone := config.FindGroup(id.Group).Zone == config.FindGroup(target.Group).Zone
-		// Slot 0 holds a group's coordinator and voter, whose loss is another matter.
-		return id.Slot == 0 || id == target ||
+		// The target's coordinator stays, and so do the voters, whose successors would write files that slowdown does not divide.
+		return id == topology.ServerID{Group: target.Group} || id == target || slices.Contains(config.InitialVoters, id) ||
 			!map[string]bool{"member": id.Group == target.Group, "dealer": isInZone && id.Group != target.Group, "helper": !isInZone}[role]
 	})
 }
 
 // crashServers crashes one of candidates per crashInterval until ctx ends.
-func (b *testbed) crashServers(ctx context.Context, candidates []topology.ServerID) {
+func (b *testbed) crashServers(ctx context.Context, candidates []topology.ServerID, parameters harddisk.Parameters) {
 	// The step is prime to the numbers of candidates.
-	for position := 0; len(candidates) > 0 && wait.Sleep(ctx, *crashInterval-*crashDowntime) == nil; position += 7 {
-		crashed := candidates[position%len(candidates)].String()
-		b.Kill(crashed)
+	for position, next := 0, time.Now(); len(candidates) > 0; position += 7 {
+		if next = next.Add(*crashInterval); wait.Sleep(ctx, time.Until(next)) != nil {
+			return
+		}
+		crashed := candidates[position%len(candidates)]
+		b.Kill(crashed.String())
 		time.Sleep(*crashDowntime)
-		b.Launch(crashed)
+		// A server that starts scans its newest logs, whose length slowdown does not divide.
+		b.getDisk(crashed).SetParameters(diskParameters)
+		b.Start(crashed.String())
+		b.getDisk(crashed).SetParameters(parameters)
 	}
 }
 
@@ -104,7 +110,7 @@ func TestCrashes(t *testing.T) {
 			kind, role, _ := strings.Cut(name, "-")
 			ctx, cancel := context.WithCancel(b.t.Context())
 			var crashes sync.WaitGroup
-			crashes.Go(func() { b.crashServers(ctx, b.listCrashCandidates(role)) })
+			crashes.Go(func() { b.crashServers(ctx, b.listCrashCandidates(role), parameters) })
 			b.measureRebuild(name, map[string]string{"server": target.String(), "group": target.Group.String()}[kind])
 			cancel()
 			crashes.Wait()
