@@ -79,6 +79,7 @@
 - [Small files: what a request costs on the servers](small-files.md)
 - [A margin that is a lower bound](status-margin.md)
 - [What sync may reuse](sync-verification.md)
+- [Tags, the change log, find and expiry](tags-and-changes.md)
 - [Where the time of the main job goes](time-breakdown.md)
 - [Timers that an election or a restart reset](timers-across-elections.md)
 - [What limited transfers after extents](transfer-limits.md)
