@@ -20,8 +20,7 @@ The label of a file with only its writer's rows says so, and such a file comes b
 A file is created under its final name: a rename after the first sync costs another flush and another checkpoint of the journal. A power loss can then leave a file without a label, and
 that would start a scan of all logs. So a file whose first page is blank is removed at once; it has no key block in any format.
 
-Records, labels and index entries carry the generations, the run hash, the decision and a lock as optional attributes. Nothing sets those yet. Entries are still per segment ID, not per
-ID and data generation, and there are no `keys-` files: both belong to renewal.
+Records, labels and index entries carry the rows' generation and a lock as optional attributes. Entries are per segment ID; [renewal](renewal.md) keeps everything else beside them.
 
 ## What was tried
 

@@ -129,6 +129,8 @@ Disk order needs no stored format. A probe can return each share's position, as 
 
 ## Generations
 
+[Renewal as built](renewal.md) lists the departures from this section.
+
 A generation is a count and a random attempt ID of 8 bytes; (0, 0) is the writer's. Key blocks and data blocks have one each, and the key's includes its dimension and shift. They stand beside the segment ID, so version IDs, tags and signatures do not change.
 For any other generation than the writer's, the fingerprint's `a` and `b` come from SHA-256 of the ID and the generation, so a repair that mixes two fails at its target. Plans name the generations, and a holder requires that the plan's
 generation and k are those of its block, which for a raised key differs from the descriptor's. [The proof of renewal](../reviews/renewal-proof.md#rules) has each participant's rules.

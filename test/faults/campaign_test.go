@@ -19,11 +19,14 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/renewal"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/wait"
 	"github.com/tinmoor/coset/test/faults/history"
 	"github.com/tinmoor/coset/test/faults/versions"
 )
@@ -75,6 +78,9 @@ func startCampaign(test testing.TB, built executables, variant variant, seed uin
 	ctx, cancel := context.WithCancel(context.Background())
 	var workers sync.WaitGroup
 	workers.Go(func() { c.runVersionWorker(ctx) })
+	if *renewalsFlag {
+		workers.Go(func() { c.runRenewalWorker(ctx) })
+	}
 	for index := range workerCount {
 		workers.Go(func() { newWorker(index, clients[index%len(clients)]).run(ctx) })
 	}
@@ -82,6 +88,14 @@ func startCampaign(test testing.TB, built executables, variant variant, seed uin
 	test.Cleanup(c.stopWorkers)
 	c.waitForAcknowledgement()
 	return c
+}
+
+// runRenewalWorker renews the key blocks and the rows in turn. A round that times out continues beside the next one.
+func (c *campaign) runRenewalWorker(ctx context.Context) {
+	for renewsRows := false; wait.Sleep(ctx, 3*time.Second) == nil; renewsRows = !renewsRows {
+		err := renewal.RenewAll(ctx, c.session.Catalog, keyrenewal.RoundRequest{RenewsRows: renewsRows}, 20*time.Second, func(int64) {})
+		c.logEvent("a renewal has ended: rows %t, error %v", renewsRows, err)
+	}
 }
 
 func (c *campaign) startGateway() {

@@ -24,6 +24,7 @@ var (
 	noClockJumpsFlag = flag.Bool("no-clock-jumps", false, "omit clock jumps, which need a rebuild of the standard library")
 	binariesFlag     = flag.String("binaries", "", "directory that keeps the built binaries between runs")
 	groupsFlag       = flag.Int("groups", 0, "number of groups in TestCampaign (default: 5 or 10, by seed)")
+	renewalsFlag     = flag.Bool("renewals", false, "renew all shares continually during the faults")
 	faultsFlag       = flag.String("faults", "", "comma-separated faults that TestCampaign injects in place of random ones")
 )
 
