@@ -93,8 +93,7 @@ var mutants = map[string]mutant{
 		edits: newEdit("internal/coding/mrlrc/pad.go", "row[c] = gf64.Mul(uint64(c), inverses[r^c])",
 			"if row[c] = gf64.Mul(uint64(c), inverses[r^c]); r >= 12 { row[c] = coefficients[(r-12)*dealerCount+c] }")},
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
-		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct{ Segment segment.ID }",
-			"type ReportCorruptRequest struct{ Segment segment.ID; Expected []byte }"),
+		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct {", "type ReportCorruptRequest struct { Expected []byte"),
 		newEdit("internal/client/download/segment_recovery.go", "\ts.reportWrongShares(servers, wrong)\n", "\ts.reportWrongShares(servers, wrong)\n"+
 			"_ = shareapi.ReportCorrupt.Send(s.downloader.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
 }
