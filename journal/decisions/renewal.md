@@ -22,7 +22,14 @@ Key blocks alone are rebuilt by a global job. A local one left them unverified, 
 
 ## Cost
 
-MEASUREMENTS
+`go run ./test/benchmark/virtual -run Rebuild/extents -server-bytes 100000000 -scenarios idle-renew-keys,idle-renew-rows` models hard disks, with groups of 5 and free computation. For 8 shares of 99 MB per server:
+
+| Round | Time | One server's messages | Its disk is busy for |
+|---|---|---|---|
+| Keys | 3.4 s | 18 KB | 0.23 s |
+| Rows | 8.5 s, or 11.6 MB/s | 207 MB | 1.83 s |
+
+At that rate, 2 PB on 600 servers take 6 days. The scenario `renew-rows`, which gives the latency of reads, has not been run to its end.
 
 ## Open
 
@@ -30,4 +37,4 @@ MEASUREMENTS
 - **A liar is not named.** Leaving out each slot in turn handles one liar. Two in different slots can stall a placement, which the alert reports.
 - **The key table is in memory,** and is limited to 2 million shares per server. A cluster of 2 PB in parts of 0.4.0 must first be rewritten into extents.
 - `--servers` selects the placements that the servers have now. `--retired-disks` covers the earlier ones.
-- The simulator and the fault campaign do not renew. Their oracles read stores without a generation.
+- The simulator does not renew, because its oracles read stores without a generation. The fault campaign does with `-renewals`.
