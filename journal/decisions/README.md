@@ -56,6 +56,7 @@
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)
 - [The CPU time of a rebuild](rebuild-cpu.md)
+- [Renewal as built](renewal.md)
 - [The shape of a repair job](repair-jobs.md)
 - [Repair in lanes](repair-lanes.md)
 - [Repair in the order of the disks](repair-order.md)
