@@ -14,16 +14,19 @@ have rank 54. The fetch took the rest in the order of their indexes, which began
 
 - A penalty records whether the server was only late. Such servers go before those that have refused, and a group that has mostly failed goes last.
 - While there is no spare rank, the start of a range also asks the late ones.
-- The replacement for a failed share brings spare shares again. If only servers that have refused before are left, all are asked at once. Neither applies under overload.
+- The replacement for a failed share brings spare shares again. If only unhealthy servers or those of a failed group are left, all are asked at once. Neither applies under overload.
 
 They were measured only together, one run each, with readers at 30% of 300 Mbit/s and a healthy p99 of 70 ms:
 
 | p99 | Before | After |
 |---|---|---|
-| The first 3 s after the loss | 436 ms | 111 ms; 129 to 172 ms in four runs with other files |
+| The first 3 s after the loss | 436 ms | 111 ms; 129 to 172 ms in six runs with other files |
 | Then, with repair paused | 480 ms | 80 ms |
 | During the rebuild, behind a priority queue | 462 ms | 81 ms |
 
+The last rule first covered only servers that had refused. A trace of the first seconds showed a client that took a whole healthy group for slow, and again asked one server at a time. The wider rule has a test, but no measurement.
+
 ## Left
 
+The rest of the first seconds is one new dial to the restarted servers, and about 100 ms in which lookups wait, a second after the loss.
 A read that meets the loss needs a second round trip, and so does the first after each penalty ends, at most once a minute. Asking such servers as extras would save the latter.

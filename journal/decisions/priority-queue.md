@@ -9,6 +9,7 @@ at its start. On [busy links](busy-links.md) the read p99 doubled. A prototype s
 
 `go run ./test/benchmark/virtual -run Links` has 75 servers, an uplink of 300 Mbit/s for each zone, a round trip of 20 ms, and readers at 30% of the busiest link. It loses a group plus 2 and rebuilds them in place.
 It runs in virtual time, so it has no TCP congestion control, no packet loss and no cost of computing. `make bench-links` has those, but the host was saturated: its healthy p99 was 3.6 s.
+One run with `-link-priority` at 100 Mbit/s ended without a failed read, but at 0.6 MB/s, at a load average of 800. **So no figure here is confirmed with real TCP.**
 
 The readers leave 24 MB/s of the busiest link, and it carries 1.55 bytes per rebuilt byte. So the roofline is 15.7 MB/s.
 
@@ -24,8 +25,11 @@ Each row is one run of 145 MB. In periods of 10 s, the p99 was 70 ms healthy and
 | Priority | Fixed window of 560 KB | 10.2 | 84 ms |
 | Priority | **Delay controller with a target of one round trip (kept, with `repair_dscp`)** | 9.8 | 85 ms |
 
+The kept design with `-link-priority -files 48 -phase-duration 10s` rebuilds 348 MB at 11.1 MB/s, with a p99 of 78 ms against 71 healthy and 80 paused. That misses 12 MB/s. The busiest links are 80% full,
+and were no fuller with the fixed window. We did not find what else waits.
+
 A window of two bandwidth-delay products is a queue of one round trip, so the controller finds the fixed window by itself. The fixed one needs each link's capacity, and how many pairs of zones share it. It has no
-default that suits both 300 Mbit/s and 10 Gbit/s. It was removed; the commit "Add a fixed window for links" holds it.
+default that suits both 300 Mbit/s and 10 Gbit/s. It was removed; commit 226b9e30 holds it.
 
 Not built:
 
@@ -41,6 +45,7 @@ It now begins at 64 KiB, and triples per round trip while the probes meet no que
 |---|---|
 | Before: 103 MB; 257 MB | 33; 64 |
 | No throttle: 103 MB | 119 |
+| **After: 206 MB** | 105 |
 
 A first window of 256 KiB put its own queue into the first base. Starting up again after 8 rounds without a queue changed nothing measurable.
 
@@ -75,4 +80,5 @@ Repair yields to clients before each MiB. Longer runs after a seek gain little, 
 | MB/s; the disk's p99 | 21 ms | 105; 26 ms | 108; 31 ms | 113; 40 ms |
 
 The 62 to 81 MB/s of [the earlier runs](repair-order.md) had another cause. Two of the benchmark's four helpers are voters, which also sync a record of each read, so clients took about 55% of their disks. The simulation gives 56 MB/s for that,
-and a trace showed those disks busy throughout.
+and a trace showed those disks busy throughout. Most of Tinmoor's groups have no voter. With `-run Rebuild/parts -server-bytes 200000000 -voters=false`, a server rebuilds at 88 MB/s and the helper is 97% busy; with
+voters, at 53 to 73 MB/s. The p99 rose from 88 to 137 ms, in only 199 reads, which misses 1.2. The verification kept the disk of a voter in another group busy throughout, which may be the cause.

@@ -97,8 +97,8 @@ func (p *fetchPlan) selectRequests() mrlrc.ShareSet {
 		candidates := additions
 		additions = shape.SelectIndependent(order, p.code.GetDimension()).Subtract(expected)
 		replacesFailures := !p.failed.IsEmpty() && !additions.IsEmpty() && p.overloaded.IsEmpty()
-		if replacesFailures && !additions.Intersect(p.suspects).IsEmpty() {
-			// Suspects refuse as a rule, and each one in turn would cost a round trip.
+		if replacesFailures && !additions.Intersect(classes.getUnhealthy().Union(classes.findFailedGroups(shape))).IsEmpty() {
+			// Only servers that may fail too are left, and each one in turn would cost a round trip.
 			additions = additions.Union(candidates.Subtract(p.down))
 		} else if p.usesSpares && (p.requested.IsEmpty() || replacesFailures) {
 			additions = additions.Union(p.selectWithSpares(order, classes).Intersect(candidates))

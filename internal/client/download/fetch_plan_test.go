@@ -49,6 +49,8 @@ func TestFetchDoesNotAskEachEmptyServerInTurn(t *testing.T) {
 		expected int
 	}{
 		"the loss is new":            {serverClasses{}, 2},
+		"a group has been slow":      {serverClasses{slow: defaultShape.GetZoneShares(2)}, 2},
+		"two groups have been slow":  {serverClasses{slow: defaultShape.GetZoneShares(2).Union(mrlrc.NewShareSet(0, 1, 2, 3, 4, 5, 6, 7))}, 2},
 		"others have been slow":      {serverClasses{suspects: empty, slow: others}, 1},
 		"others have refused before": {serverClasses{suspects: empty.Union(others)}, 2},
 	} {
