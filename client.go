@@ -52,8 +52,6 @@ type Client struct {
 	downloader *download.Downloader
 	versions   *download.VersionCache
 	dialer     *download.EarlyDialer
-	// catalogAdmission admits the catalog requests that start an operation.
-	catalogAdmission transfer.Admission
 	// knownBuckets holds the names of buckets that existed when last written to.
 	knownBuckets sync.Map
 	// createdUploads holds the metadata of the uploads that this client created.
@@ -101,7 +99,7 @@ func Open(ctx context.Context, configPath string, options Options) (*Client, err
 	downloader := download.NewDownloader(engine, connections, settings.Zone)
 	return &Client{
 		cluster: connections, engine: engine, downloader: downloader, uploader: upload.NewUploader(engine, connections, source),
-		versions: download.NewVersionCache(downloader), catalogAdmission: transfer.NewAdmission(transfer.AdmissionSlotCount, timeout),
+		versions:       download.NewVersionCache(downloader),
 		dialer:         download.NewEarlyDialer(connections, settings.Zone),
 		createdUploads: createdUploads, sentCompletions: sentCompletions, cachedTags: cachedTags,
 	}, nil
@@ -115,6 +113,15 @@ func (c *Client) Close() error {
 	c.engine.Drain(c.cluster)
 	c.cluster.Close()
 	return nil
+}
+
+// Admit precedes an operation whose caller prefers a quick ErrOverloaded to a wait, as a service does. It fails if the cluster or this
+// machine is overloaded and the client has a backlog. Without it, operations wait in order for up to the timeout.
+//
+// A read under admitted also fails if the servers refuse it, until confirm is called. Call that before using the first bytes: it
+// returns any such refusal, and later there is none.
+func (c *Client) Admit(ctx context.Context) (admitted context.Context, confirm func() error, err error) {
+	return c.engine.Admit(ctx)
 }
 
 // GetMemoryLimit returns the effective Options.MemoryLimit, in bytes.
@@ -142,11 +149,11 @@ func (c *Client) GetStatistics() Statistics {
 
 // callCatalog runs one catalog request under the client's timeout.
 func callCatalog[Request, Result any](ctx context.Context, c *Client, call func(context.Context, Request) (Result, error), request Request) (result Result, err error) {
-	release, err := c.catalogAdmission.Acquire(ctx)
+	slot, err := c.engine.CatalogLimiter.Acquire(ctx)
 	if err != nil {
 		return result, err
 	}
-	defer release()
+	defer func() { slot.Release(ctx.Err() == nil && !errcode.IsRetryable(err)) }()
 	timeoutContext, cancel := context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
 	defer cancel()
 	result, err = call(timeoutContext, request)

@@ -60,7 +60,7 @@ func (c *Client) PinVersion(ctx context.Context, bucket, key string, options Pin
 	cached := c.versions.Find(bucket, key)
 	var prefetch *download.Reader
 	if cached.IsStable && !options.MetadataOnly && (options.Version == VersionID{} || options.Version == cached.Summary.ID) {
-		prefetch = options.startPrefetch(cached.Version, newObjectInfo(bucket, key, cached.Summary))
+		prefetch = options.startPrefetch(ctx, cached.Version, newObjectInfo(bucket, key, cached.Summary))
 	}
 	parts := catalog.PartSelection{IsPartial: true, Range: catalog.ByteRange{Offset: options.Offset, Length: options.Length}}
 	if options.Length < 0 {
@@ -69,7 +69,7 @@ func (c *Client) PinVersion(ctx context.Context, bucket, key string, options Pin
 	var prefetchFirstAnswer func(*download.Version, catalog.VersionSummary)
 	if cached.Version == nil && !options.MetadataOnly && c.CanRead(bucket) {
 		prefetchFirstAnswer = func(first *download.Version, summary catalog.VersionSummary) {
-			cached.Version, prefetch = first, options.startPrefetch(first, newObjectInfo(bucket, key, summary))
+			cached.Version, prefetch = first, options.startPrefetch(ctx, first, newObjectInfo(bucket, key, summary))
 		}
 	}
 	version, err := c.pinVersion(ctx, bucket, key, options.LookupOptions, cached.Version, parts, prefetchFirstAnswer)
@@ -81,7 +81,7 @@ func (c *Client) PinVersion(ctx context.Context, bucket, key string, options Pin
 	return version, err
 }
 
-func (o PinOptions) startPrefetch(version *download.Version, lastSeen ObjectInfo) *download.Reader {
+func (o PinOptions) startPrefetch(ctx context.Context, version *download.Version, lastSeen ObjectInfo) *download.Reader {
 	offset, length := o.Offset, o.Length
 	if o.SelectPrefetch != nil {
 		offset, length = o.SelectPrefetch(lastSeen)
@@ -92,7 +92,7 @@ func (o PinOptions) startPrefetch(version *download.Version, lastSeen ObjectInfo
 		return nil
 	}
 	length, isEager := resolveLength(lastSeen.Size-offset, length)
-	return version.Prefetch(offset, length, isEager)
+	return version.Prefetch(ctx, offset, length, isEager)
 }
 
 // pinVersion makes the lookup. cached, which may be nil, is reused only if that returns its ID. observeFirst, unless nil, gets

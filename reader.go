@@ -72,7 +72,3 @@ func (r *Reader) Close() error {
 	}
 	return r.reader.Close()
 }
-
-// CheckReadCapacity returns ErrOverloaded while the servers refuse reads for overload and this client already has a backlog of them.
-// A service calls it before it starts a read, and so refuses the excess at once. Without it, reads wait in order for up to the timeout.
-func (c *Client) CheckReadCapacity() error { return c.engine.Limiter.CheckCapacity() }

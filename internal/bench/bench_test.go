@@ -158,6 +158,16 @@ func TestOpenLoopKeepsRateDuringStall(t *testing.T) {
 	})
 }
 
+func TestRampRaisesTheRateTenfold(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		workload, _ := newPopulatedWorkload(t, Dataset{ObjectCount: 10, MaxSize: 100})
+		result := runLoad(t, workload, Load{ReadShare: 1, Rate: 1000, Ramp: 2 * time.Second, Duration: 3 * time.Second})
+		for second, expectedCount := range []float64{188, 594, 1000} {
+			require.InEpsilon(t, expectedCount, result.Series[second].Reads.Count, 0.2)
+		}
+	})
+}
+
 func TestKeyDistributions(t *testing.T) {
 	workload, store := newPopulatedWorkload(t, Dataset{ObjectCount: 100})
 	for range 2 {

@@ -52,6 +52,10 @@ type Load struct {
 	// Rate, if positive, starts operations in an open loop with Poisson arrivals, at this many per second.
 	// Latency then counts from the scheduled arrival.
 	Rate float64 `json:"rate"`
+	// Ramp is the time in which the rate rises exponentially from a tenth of Rate.
+	Ramp time.Duration `json:"ramp_ns,omitzero"`
+	// RefusesOverload makes a Store that is an Admitter refuse what exceeds its capacity, as the gateway does.
+	RefusesOverload bool `json:"refuses_overload,omitzero"`
 	// Concurrency is the number of closed-loop workers, used if Rate is 0.
 	Concurrency int `json:"concurrency"`
 	// Duration and OperationCount end the run, as does its context. Zero means no limit.
@@ -85,6 +89,7 @@ func (l Load) Validate() error {
 		checkRange("Zipf exponent", l.ZipfExponent, 0, 10),
 		checkRange("rate", l.Rate, 0, MaxRate),
 		checkRange("concurrency", l.Concurrency, minimumConcurrency, MaxConcurrency),
+		checkRange("ramp", l.Ramp, 0, math.MaxInt64),
 		checkRange("duration", l.Duration, 0, math.MaxInt64),
 		checkRange("operation count", l.OperationCount, 0, MaxOperationCount),
 	)

@@ -20,6 +20,8 @@ type Sample struct {
 	Size     int64
 	IsRead   bool
 	IsFailed bool
+	// IsRefused marks a failure for overload.
+	IsRefused bool
 }
 
 // Percentiles holds nearest-rank percentiles in milliseconds, failures included.
@@ -33,8 +35,11 @@ type Percentiles struct {
 
 // Operations summarizes the reads or the writes of a period. The rates count successes only.
 type Operations struct {
-	Count              int         `json:"count"`
-	FailureCount       int         `json:"failure_count"`
+	Count        int `json:"count"`
+	FailureCount int `json:"failure_count"`
+	// RefusalCount is the part of FailureCount that an overload has caused. AdmittedLatency omits those operations.
+	RefusalCount       int         `json:"refusal_count,omitzero"`
+	AdmittedLatency    Percentiles `json:"admitted_latency_ms,omitzero"`
 	Bytes              int64       `json:"bytes"`
 	PerSecond          float64     `json:"per_second"`
 	MegabytesPerSecond float64     `json:"megabytes_per_second"`
@@ -112,7 +117,7 @@ func (r *Result) SummarizeWindow(start, end time.Duration) Summary {
 }
 
 func summarizeOperations(samples []Sample, isRead bool, seconds float64) (summary Operations) {
-	var latencies, firstBytes []time.Duration
+	var latencies, firstBytes, admitted []time.Duration
 	for _, sample := range samples {
 		if sample.IsRead != isRead {
 			continue
@@ -124,12 +129,20 @@ func summarizeOperations(samples []Sample, isRead bool, seconds float64) (summar
 		if sample.IsFailed {
 			summary.FailureCount++
 		}
+		if sample.IsRefused {
+			summary.RefusalCount++
+		} else {
+			admitted = append(admitted, sample.Latency)
+		}
 		summary.Bytes += sample.Size
 	}
 	if summary.Count = len(latencies); summary.Count > 0 {
 		summary.PerSecond = float64(summary.Count-summary.FailureCount) / seconds
 		summary.MegabytesPerSecond = float64(summary.Bytes) / 1e6 / seconds
 		summary.Latency, summary.FirstByte = ComputePercentiles(latencies), ComputePercentiles(firstBytes)
+	}
+	if summary.RefusalCount > 0 {
+		summary.AdmittedLatency = ComputePercentiles(admitted)
 	}
 	return summary
 }

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -115,11 +116,15 @@ func (r *run) runClosedLoop(ctx context.Context) {
 	workers.Wait()
 }
 
-func (r *run) getRate() float64 {
-	if r.load.GetRateFactor == nil {
-		return r.load.Rate
+func (r *run) getRate(elapsedSeconds float64) float64 {
+	rate := r.load.Rate
+	if rampSeconds := r.load.Ramp.Seconds(); elapsedSeconds < rampSeconds {
+		rate *= math.Pow(10, elapsedSeconds/rampSeconds-1)
 	}
-	return r.load.Rate * r.load.GetRateFactor()
+	if r.load.GetRateFactor == nil {
+		return rate
+	}
+	return rate * r.load.GetRateFactor()
 }
 
 func (r *run) runOpenLoop(ctx context.Context) {
@@ -127,7 +132,7 @@ func (r *run) runOpenLoop(ctx context.Context) {
 	defer operations.Wait()
 	var outstandingCount atomic.Int32
 	random := rand.New(rand.NewPCG(^r.workload.dataset.Seed, r.workload.runCount))
-	for arrivalSeconds := 0.0; ; arrivalSeconds += random.ExpFloat64() / r.getRate() {
+	for arrivalSeconds := 0.0; ; arrivalSeconds += random.ExpFloat64() / r.getRate(arrivalSeconds) {
 		startTime := r.result.StartTime.Add(time.Duration(min(arrivalSeconds*float64(time.Second), 1<<62)))
 		next, isAvailable := r.takeOperation(ctx, startTime)
 		if !isAvailable {
@@ -153,7 +158,11 @@ func (r *run) performOperation(ctx context.Context, next operation, startTime ti
 	ctx = context.WithoutCancel(ctx)
 	sample := Sample{IsRead: next.isRead}
 	var err error
+	if admitter, canRefuse := next.store.(Admitter); canRefuse && r.load.RefusesOverload {
+		ctx, _, err = admitter.Admit(ctx)
+	}
 	switch {
+	case err != nil:
 	case next.rangeSize > 0:
 		err = r.workload.readRange(ctx, next, &sample, startTime)
 	case next.isRead:
@@ -168,6 +177,7 @@ func (r *run) recordSample(sample Sample, finished operation, startTime time.Tim
 	sample.Start, sample.Latency = startTime.Sub(r.result.StartTime), time.Since(startTime)
 	if err != nil {
 		err = fmt.Errorf("%s: %w", r.workload.GetKey(finished.object), err)
+		sample.IsRefused = errors.Is(err, errcode.ErrOverloaded)
 		sample.IsFailed, sample.Latency = true, max(sample.Latency, r.workload.dataset.Timeout)
 		sample.FirstByte = sample.Latency
 	}

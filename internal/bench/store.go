@@ -19,10 +19,21 @@ type Store interface {
 	GetRange(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error)
 }
 
+// Admitter is a Store that can refuse an operation during an overload.
+type Admitter interface {
+	// Admit is that of coset.Client.
+	Admit(ctx context.Context) (admitted context.Context, confirm func() error, err error)
+}
+
 // CosetStore is a Store for one bucket of a Coset cluster.
 type CosetStore struct {
 	Client *coset.Client
 	Bucket string
+}
+
+// Admit implements Admitter.
+func (s CosetStore) Admit(ctx context.Context) (context.Context, func() error, error) {
+	return s.Client.Admit(ctx)
 }
 
 // Put implements Store.

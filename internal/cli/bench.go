@@ -79,6 +79,8 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.Float64Var(&report.Load.ZipfExponent, "zipf", 1, "Zipf exponent of key popularity; 0 is uniform")
 	options.BoolVar(&report.Load.ColdScan, "cold-scan", false, "read every object once before any is read again")
 	options.Float64Var(&report.Load.Rate, "rate", 0, "operations per second in an open loop; 0 selects a closed loop")
+	options.DurationVar(&report.Load.Ramp, "ramp", 0, "first part of --duration, in which the rate rises from a tenth of --rate")
+	options.BoolVar(&report.Load.RefusesOverload, "refuse-overload", false, "refuse what exceeds the capacity, as the gateway does, instead of queueing it")
 	options.IntVar(&report.Load.Concurrency, "concurrency", 16, "workers of the closed loop and of the initial writes")
 	options.DurationVar(&report.Load.Duration, "duration", 10*time.Second, "length of the run; 0 runs until interrupted")
 	options.IntVar(&report.Load.OperationCount, "operations", 0, "end the run after this many operations")
@@ -155,4 +157,8 @@ func printOperations(output io.Writer, name string, operations bench.Operations)
 	fmt.Fprintf(output, "%-14s %8d operations, %d failed, %.0f/s, %s/s, p50 %.1f ms, p99 %.1f ms, max %.1f ms\n",
 		name, operations.Count, operations.FailureCount, operations.PerSecond, humanize.Bytes(uint64(operations.MegabytesPerSecond*1e6)),
 		operations.Latency.P50, operations.Latency.P99, operations.Latency.Max)
+	if operations.RefusalCount > 0 {
+		fmt.Fprintf(output, "%-14s %8d of the failures were refusals; without them p50 %.1f ms, p99 %.1f ms\n",
+			"", operations.RefusalCount, operations.AdmittedLatency.P50, operations.AdmittedLatency.P99)
+	}
 }

@@ -5,6 +5,8 @@ package fairqueue
 import (
 	"container/list"
 	"context"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -25,6 +27,8 @@ type Queue struct {
 	// turns holds the *callerQueue of each caller that has waiters, the next one first.
 	turns   list.List
 	callers map[string]*callerQueue
+	// ranked holds the waiters that have a rank, the lowest first.
+	ranked []*waiter
 }
 
 type callerQueue struct {
@@ -37,7 +41,13 @@ type callerQueue struct {
 type waiter struct {
 	admitted   chan struct{}
 	isAdmitted bool
+	rank       float64
+	own        *callerQueue
+	element    *list.Element
 }
+
+// noRank keeps a waiter out of Queue.ranked.
+const noRank = -1
 
 // New returns a Queue that admits slotCount requests at a time. In errors, owner is what is overloaded and name the plural noun for them.
 func New(owner, name string, slotCount int) *Queue {
@@ -47,19 +57,33 @@ func New(owner, name string, slotCount int) *Queue {
 // Acquire waits for a slot, which the caller must release. It fails with errcode.ErrOverloaded when maxWait has passed or ctx
 // has ended, and at once if the measured hold time predicts a longer wait.
 func (q *Queue) Acquire(ctx context.Context, caller string, maxWait time.Duration) (release func(), err error) {
+	return q.AcquireByRank(ctx, caller, noRank, maxWait)
+}
+
+// AcquireByRank is Acquire, except that a request with a rank, which is not negative, gives its turn to the lowest one that waits.
+// So queues that are given the same ranks refuse the same requests.
+func (q *Queue) AcquireByRank(ctx context.Context, caller string, rank float64, maxWait time.Duration) (release func(), err error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.heldCount < q.slotCount {
 		q.heldCount++
-	} else if ctx.Err() != nil || q.estimateWaitLocked(caller) > maxWait || !q.waitForTurnLocked(ctx, caller, maxWait) {
+	} else if ctx.Err() != nil || q.estimateWaitLocked(caller, rank) > maxWait || !q.waitForTurnLocked(ctx, caller, rank, maxWait) {
 		return nil, errcode.New(errcode.Overloaded, "%s is overloaded: %d %s wait; retry later", q.owner, q.waiterCount, q.name)
 	}
 	startTime := time.Now()
 	return func() { q.releaseSlot(time.Since(startTime)) }, nil
 }
 
-// estimateWaitLocked returns an upper estimate of the wait of a new request of caller.
-func (q *Queue) estimateWaitLocked(caller string) time.Duration {
+// findRankLocked returns the number of waiters whose rank is at most rank.
+func (q *Queue) findRankLocked(rank float64) int {
+	return sort.Search(len(q.ranked), func(index int) bool { return q.ranked[index].rank > rank })
+}
+
+// estimateWaitLocked returns an estimate of the wait of a new request of caller. Without a rank it is an upper one.
+func (q *Queue) estimateWaitLocked(caller string, rank float64) time.Duration {
+	if rank != noRank {
+		return time.Duration(q.findRankLocked(rank)) * q.meanHoldTime / time.Duration(q.slotCount)
+	}
 	roundCount := 1
 	if own := q.callers[caller]; own != nil {
 		roundCount += own.waiters.Len()
@@ -68,14 +92,16 @@ func (q *Queue) estimateWaitLocked(caller string) time.Duration {
 }
 
 // waitForTurnLocked unlocks the mutex meanwhile, and reports whether the request got a slot.
-func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, maxWait time.Duration) bool {
+func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, rank float64, maxWait time.Duration) bool {
 	own := q.callers[caller]
 	if own == nil {
 		own = &callerQueue{caller: caller}
 		own.turn, q.callers[caller] = q.turns.PushBack(own), own
 	}
-	request := &waiter{admitted: make(chan struct{})}
-	element := own.waiters.PushBack(request)
+	request := &waiter{admitted: make(chan struct{}), rank: rank, own: own}
+	if request.element = own.waiters.PushBack(request); rank != noRank {
+		q.ranked = slices.Insert(q.ranked, q.findRankLocked(rank), request)
+	}
 	q.waiterCount++
 	q.mutex.Unlock()
 	select {
@@ -84,19 +110,21 @@ func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, maxWait ti
 	case <-ctx.Done():
 	}
 	if q.mutex.Lock(); !request.isAdmitted {
-		q.removeWaiterLocked(own, element)
+		q.removeWaiterLocked(request)
 	}
 	return request.isAdmitted
 }
 
-func (q *Queue) removeWaiterLocked(own *callerQueue, element *list.Element) *waiter {
-	q.waiterCount--
-	request := own.waiters.Remove(element).(*waiter)
-	if own.waiters.Len() == 0 {
+func (q *Queue) removeWaiterLocked(request *waiter) {
+	if q.waiterCount--; request.rank != noRank {
+		index := slices.Index(q.ranked, request)
+		q.ranked = slices.Delete(q.ranked, index, index+1)
+	}
+	own := request.own
+	if own.waiters.Remove(request.element); own.waiters.Len() == 0 {
 		q.turns.Remove(own.turn)
 		delete(q.callers, own.caller)
 	}
-	return request
 }
 
 // SetSlotCount changes the number of slots, which must be positive. Requests above it keep theirs until they release them.
@@ -120,7 +148,11 @@ func (q *Queue) admitWaitersLocked() {
 	for ; q.heldCount < q.slotCount && q.waiterCount > 0; q.heldCount++ {
 		next := q.turns.Front().Value.(*callerQueue)
 		q.turns.MoveToBack(next.turn)
-		request := q.removeWaiterLocked(next, next.waiters.Front())
+		request := next.waiters.Front().Value.(*waiter)
+		if request.rank != noRank {
+			request = q.ranked[0]
+		}
+		q.removeWaiterLocked(request)
 		request.isAdmitted = true
 		close(request.admitted)
 	}

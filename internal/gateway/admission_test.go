@@ -68,14 +68,18 @@ func TestDownloadsSendFetchedBytesBeforeReleasingReservation(t *testing.T) {
 	})
 }
 
-func TestOverloadRefusesOnlyNewShortReads(t *testing.T) {
+func TestOverloadRefusesOnlyRequestsThatContinueNoTransfer(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client := clienttest.Open(t, cluster, coset.Options{})
 		clienttest.PutData(t, client, "key", clienttest.GenerateData("key", 2000))
 		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Reads, PathContains: "/shares", Delay: 40 * time.Millisecond}, clustertest.AllServers)
 		var reads errgroup.Group
-		for readCount := 0; client.CheckReadCapacity() == nil; readCount++ {
+		checkCapacity := func() error {
+			_, _, err := client.Admit(t.Context())
+			return err
+		}
+		for readCount := 0; checkCapacity() == nil; readCount++ {
 			require.Less(t, readCount, 1000, "reads without a refusal")
 			reads.Go(func() error {
 				_, err := clienttest.ReadData(t.Context(), client, "key")
@@ -84,12 +88,20 @@ func TestOverloadRefusesOnlyNewShortReads(t *testing.T) {
 			time.Sleep(4 * time.Millisecond)
 		}
 		g := &Gateway{client: client}
-		r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/bucket/key", nil))
-		require.ErrorIs(t, g.getObject(r), coset.ErrOverloaded)
+		newTestRequest := func(method, target string) *request {
+			r := newRequest(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), method, target, nil))
+			r.query = r.URL.Query()
+			return r
+		}
+		r := newTestRequest(http.MethodGet, "/bucket/key")
+		for _, refused := range []*request{r, newTestRequest(http.MethodPut, "/bucket/key"), newTestRequest(http.MethodGet, "/bucket?list-type=2")} {
+			require.ErrorIs(t, g.admitRequest(refused), coset.ErrOverloaded)
+		}
 		r.Header.Set("Range", "bytes=8388608-16777215")
-		require.NoError(t, g.checkReadCapacity(r))
+		require.NoError(t, g.checkCapacity(r))
+		require.NoError(t, g.checkCapacity(newTestRequest(http.MethodPut, "/bucket/key?uploadId=1&partNumber=2")))
 		require.NoError(t, reads.Wait(), "reads that have begun")
-		require.NoError(t, client.CheckReadCapacity())
+		require.NoError(t, checkCapacity())
 	})
 }
 

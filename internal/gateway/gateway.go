@@ -237,6 +237,9 @@ func (g *Gateway) NewMetricsHandler() http.Handler {
 
 // admitRequest reserves memory for r. A download resizes its reservation once it knows its length.
 func (g *Gateway) admitRequest(r *request) error {
+	if err := g.checkCapacity(r); err != nil {
+		return err
+	}
 	r.reservation.Budget = g.writeBudget
 	if r.Method == http.MethodGet || r.Method == http.MethodHead {
 		r.reservation.Budget = g.readBudget

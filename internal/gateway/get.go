@@ -30,9 +30,6 @@ type selection struct {
 
 // getObject serves GetObject and HeadObject. The whole response comes from the version that pinObject returns.
 func (g *Gateway) getObject(r *request) error {
-	if err := g.checkReadCapacity(r); err != nil {
-		return err
-	}
 	if err := g.offerVersionRegion(r); err != nil {
 		return err
 	}
@@ -93,6 +90,11 @@ func (g *Gateway) getObject(r *request) error {
 	if err := body.readFirstBlock(); err != nil {
 		return err
 	}
+	if r.confirmAdmission != nil {
+		if err := r.confirmAdmission(); err != nil {
+			return err
+		}
+	}
 	if err := g.setRequestedChecksum(r, selected, metadata); err != nil {
 		return err
 	}
@@ -113,13 +115,16 @@ func (g *Gateway) getObject(r *request) error {
 	return nil
 }
 
-// checkReadCapacity refuses a GET while the servers are overloaded, unless it names a long range or a part: that is usually part of a parallel
-// download that has begun.
-func (g *Gateway) checkReadCapacity(r *request) error {
-	if _, length := byterange.Estimate(r.Header.Get("Range")); r.Method != http.MethodGet || length >= minBulkRangeLength || r.query.Has("partNumber") {
+// checkCapacity refuses a request during an overload. Parts and long ranges are exempt, because they usually continue a transfer.
+func (g *Gateway) checkCapacity(r *request) error {
+	if _, length := byterange.Estimate(r.Header.Get("Range")); length >= minBulkRangeLength || r.query.Has("partNumber") || r.query.Has("uploadId") {
 		return nil
 	}
-	return g.client.CheckReadCapacity()
+	ctx, confirm, err := g.client.Admit(r.Context())
+	if err == nil && r.operation == "GetObject" {
+		r.Request, r.confirmAdmission = r.WithContext(ctx), confirm
+	}
+	return err
 }
 
 // asksForRange includes bytes=0-, with which a reader seeks back to the start of its open file.

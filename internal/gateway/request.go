@@ -50,6 +50,8 @@ type request struct {
 	operation   string
 	verified    *signature.Verified
 	reservation admission.Reservation
+	// confirmAdmission is that of coset.Client.Admit, or nil.
+	confirmAdmission func() error
 	// accessKey is the key that the request claims, and pair its entry. Both are verified once verified is set.
 	accessKey string
 	pair      *auth.KeyPair

@@ -43,11 +43,12 @@ func offerReads(t *testing.T, clients []*coset.Client, objects map[string][]byte
 		client, key := clients[random.IntN(len(clients))], fmt.Sprint("key", random.IntN(len(objects)))
 		reads.Go(func() {
 			var data []byte
-			startTime, err := time.Now(), client.CheckReadCapacity()
-			isRefused := errors.Is(err, coset.ErrOverloaded)
+			startTime := time.Now()
+			ctx, _, err := client.Admit(t.Context())
 			if err == nil {
-				data, err = clienttest.ReadData(t.Context(), client, key)
+				data, err = clienttest.ReadData(ctx, client, key)
 			}
+			isRefused := errors.Is(err, coset.ErrOverloaded)
 			mutex.Lock()
 			defer mutex.Unlock()
 			switch {

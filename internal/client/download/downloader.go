@@ -20,11 +20,10 @@ type Downloader struct {
 	credentials *identity.Credentials
 	zone        int
 
-	readAdmission transfer.Admission
-	// overcommitAdmission admits the fetches for which the budget has no room. No slot waits for a caller.
-	overcommitAdmission transfer.Admission
-	placements          placementCache
-	rangeHistory        rangeHistory
+	// overcommitLimiter admits the fetches for which the budget has no room. No slot waits for a caller.
+	overcommitLimiter *transfer.Limiter
+	placements        placementCache
+	rangeHistory      rangeHistory
 	// fetchCount counts the fetches in progress.
 	fetchCount atomic.Int64
 
@@ -40,8 +39,7 @@ type Statistics struct {
 func NewDownloader(engine *transfer.Engine, cluster *session.Session, zone int) *Downloader {
 	return &Downloader{
 		Engine: engine, catalog: cluster.Catalog, credentials: cluster.Credentials, zone: zone,
-		readAdmission:       transfer.NewAdmission(transfer.AdmissionSlotCount, engine.Timeout),
-		overcommitAdmission: transfer.NewAdmission(engine.Budget.GetOvercommitSlotCount(), engine.Timeout),
+		overcommitLimiter: transfer.NewLimiter("reads", int(engine.Budget.GetOvercommitSlotCount()), engine.Timeout),
 	}
 }
 

@@ -1,7 +1,6 @@
 package download
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -43,9 +42,8 @@ type fetchState struct {
 	// digestSources, if set, starts together with the first requests.
 	digestSources *digestQuery
 	cancel        context.CancelFunc
-	// hasSlot is set if the fetch is interactive, and so got a slot of the limiter at startTime.
-	startTime time.Duration
-	hasSlot   bool
+	// slot is zero unless the fetch is urgent.
+	slot transfer.Slot
 
 	// mutex guards the fields below, and bodies.
 	fetchPlan
@@ -57,8 +55,6 @@ type fetchState struct {
 	// planTime is when the fetch last requested shares or was overdue, and responseTime when the last share arrived.
 	planTime, responseTime time.Duration
 	failures               transfer.FailureCounter
-	// medianLatency is maxLatency of the first half of the shares. A few slow servers do not raise it.
-	medianLatency time.Duration
 	// Once isFinished is set, responses are discarded.
 	isFinished, isReleased bool
 }
@@ -97,27 +93,25 @@ func newFetch(s *openSegment, servers []topology.ServerID, ranges []shareapi.Ran
 // run returns once bodies has rank k, or cannot reach it, or getDeadline has passed. With isUrgent, it requests spare
 // shares if the link has room for them.
 func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.Duration) (err error) {
+	if isUrgent {
+		if f.slot, err = f.downloader.FetchLimiter.Acquire(ctx); err != nil {
+			return err
+		}
+	}
 	callContext := context.Background()
 	if f.bodyLength > transfer.BulkMessageSize {
 		f.message.Priority = transport.Bulk
 		callContext, f.cancel = context.WithCancel(callContext)
-	} else if isUrgent {
-		release, err := f.downloader.Limiter.Acquire(ctx, f.downloader.Timeout)
-		if err != nil {
-			return cmp.Or(ctx.Err(), err)
-		}
-		defer release()
-		f.startTime, f.hasSlot = wait.GetMonotonicTime(), true
 	}
 	f.flight.Reset(callContext, f.downloader.Window, f.servers, f.calls, f.bodyLength, isUrgent)
 	defer func() { err = f.selectGeneration(err) }()
 	defer f.finish()
 	fetchCount := f.downloader.fetchCount.Add(1)
 	defer f.downloader.fetchCount.Add(-1)
-	f.usesSpares = isUrgent && f.digestSources == nil && fetchCount <= maxSpareFetchCount && !f.downloader.Limiter.IsLimited() &&
+	f.usesSpares = isUrgent && f.digestSources == nil && fetchCount <= maxSpareFetchCount && !f.downloader.FetchLimiter.IsLimited() &&
 		f.flight.HasRoom(f.code.GetDimension()+spareRank)
 	for {
-		additions, isComplete, err := f.planRequests(getDeadline())
+		additions, isComplete, err := f.planRequests(ctx, getDeadline())
 		if isComplete || err != nil {
 			return err
 		}
@@ -138,9 +132,14 @@ func (f *fetch) run(ctx context.Context, isUrgent bool, getDeadline func() time.
 }
 
 // planRequests returns the shares to request now, and sets the timer.
-func (f *fetch) planRequests(deadline time.Duration) (additions mrlrc.ShareSet, isComplete bool, err error) {
+func (f *fetch) planRequests(ctx context.Context, deadline time.Duration) (additions mrlrc.ShareSet, isComplete bool, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.isOverloaded() && !f.hasRank(f.received.Union(f.getPending())) {
+		if err := transfer.RefuseOperation(ctx); err != nil {
+			return additions, false, err
+		}
+	}
 	now := wait.GetMonotonicTime()
 	isOverdue := !f.requested.IsEmpty() && now >= f.getOverdueTimeLocked(now)
 	// Dials time out on an overloaded link, and a new fetch would load it again with the shares that have arrived.
@@ -234,9 +233,6 @@ func (f *fetch) recordShareLocked(call *transport.Call, body []byte, latency tim
 	hadHalfOfShares := f.hasHalfOfShares()
 	f.received.Add(call.Tag)
 	f.bodies[call.Tag], f.responseTime, f.maxLatency = body, wait.GetMonotonicTime(), max(f.maxLatency, latency)
-	if !hadHalfOfShares {
-		f.medianLatency = f.maxLatency
-	}
 	if (f.digestSources != nil || f.isExhaustive) && isUnverified(call) {
 		f.unverified.Add(call.Tag)
 	}
@@ -264,8 +260,9 @@ func (f *fetch) recordFailureLocked(call *transport.Call, err error) {
 		f.retryable.Add(call.Tag)
 	}
 	if code == errcode.Overloaded {
-		if f.overloaded.Add(call.Tag); f.hasSlot && f.isOverloaded() {
-			f.downloader.Limiter.RecordRefusal(f.startTime)
+		wasOverloaded := f.isOverloaded()
+		if f.overloaded.Add(call.Tag); f.isOverloaded() && !wasOverloaded {
+			f.slot.RecordRefusal()
 		}
 	}
 	wait.SendSignal(f.signal)
@@ -283,9 +280,7 @@ func (f *fetch) finish() {
 		f.refused, late = f.refused.Subtract(f.overloaded), mrlrc.ShareSet{}
 	}
 	f.mutex.Unlock()
-	if isComplete && f.hasSlot {
-		f.downloader.Limiter.RecordCompletion(f.startTime, f.medianLatency-f.downloader.Window.GetEstimate().RoundTrip)
-	}
+	f.slot.Release(isComplete)
 	if f.cancel != nil {
 		f.cancel()
 	}

@@ -2,9 +2,11 @@ package download
 
 import (
 	"context"
+	"errors"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/manifest"
+	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
@@ -49,10 +51,6 @@ func (v *Version) findHintedPiece(offset int64) *openSegment {
 
 // readHinted is readSpans for a hinted piece. It holds no slot while it waits for the manifest, whose fetch needs one too.
 func (v *Version) readHinted(ctx context.Context, hinted *openSegment, spans []rowSpan, releaseSlot func()) error {
-	release, err := v.downloader.readAdmission.Acquire(ctx)
-	if err != nil {
-		return err
-	}
 	var f *fetch
 	progress := newReadProgress(hinted)
 	servers, fetchErr := hinted.resolveServers(ctx, false, v.downloader.Timeout)
@@ -60,7 +58,6 @@ func (v *Version) readHinted(ctx context.Context, hinted *openSegment, spans []r
 		f = newFetch(hinted, servers, hinted.listRanges(spans, true), false)
 		fetchErr = hinted.runFetch(ctx, f, spans, progress)
 	}
-	release()
 	releaseSlot()
 	s, err := v.confirmHint(ctx, hinted)
 	isDecoded := err == nil && fetchErr == nil && s.decodeFetch(ctx, f, nil, spans) == nil
@@ -70,6 +67,8 @@ func (v *Version) readHinted(ctx context.Context, hinted *openSegment, spans []r
 	switch {
 	case err != nil:
 		return err
+	case errors.Is(fetchErr, transfer.ErrRefused):
+		return fetchErr
 	case isDecoded:
 		s.progressTime.Store(int64(wait.GetMonotonicTime()))
 		return nil

@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tinmoor/coset/internal/client/download/recovery"
@@ -40,7 +41,7 @@ func (r *readRetry) finishAttempt(ctx context.Context, attemptErr error) (isDone
 		return true, nil
 	case ctx.Err() != nil:
 		return true, ctx.Err()
-	case !errcode.IsRetryable(attemptErr):
+	case !errcode.IsRetryable(attemptErr) || errors.Is(attemptErr, transfer.ErrRefused):
 		return true, attemptErr
 	case recovery.HasSelectedOtherHolders(attemptErr) && r.retryCount < recovery.MaxSelectionCount:
 		// The search refuses a wrong selection of holders only after about a second, so the timeout applies to each.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"sync"
 	"sync/atomic"
 
 	"github.com/tinmoor/coset/internal/client/memory"
@@ -62,11 +61,11 @@ func (v *Version) NewReader(ctx context.Context, offset, length int64, isEager b
 
 // Prefetch is NewReader for a version that no lookup has confirmed yet. It fetches only the start of the range, and
 // returns nil if that needs the catalog. The Reader yields nothing before Confirm.
-func (v *Version) Prefetch(offset, length int64, isEager bool) *Reader {
+func (v *Version) Prefetch(ctx context.Context, offset, length int64, isEager bool) *Reader {
 	if s, _ := v.locateOffset(offset); s == nil {
 		return nil
 	}
-	return v.startReader(context.Background(), &Reader{startOffset: offset, endOffset: offset + length, isEager: isEager, isPrefetch: true})
+	return v.startReader(context.WithoutCancel(ctx), &Reader{startOffset: offset, endOffset: offset + length, isEager: isEager, isPrefetch: true})
 }
 
 func (v *Version) startReader(ctx context.Context, r *Reader) *Reader {
@@ -217,10 +216,10 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 // admitOvercommit reserves the bytes of batch, unless it has them. releaseSlot may be called repeatedly.
 func (r *Reader) admitOvercommit(batch *readBatch) (releaseSlot func()) {
 	if downloader := r.version.downloader; batch.isOvercommit {
-		release, err := downloader.overcommitAdmission.Acquire(r.ctx)
+		slot, err := downloader.overcommitLimiter.Acquire(r.ctx)
 		// After a timeout the batch goes on without a slot, because a slow link must not fail it.
 		if downloader.Budget.Reserve(batch.shareBytes + batch.plaintextBytes); err == nil {
-			return sync.OnceFunc(release)
+			return func() { slot.Release(false) }
 		}
 	}
 	return func() {}

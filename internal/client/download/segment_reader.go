@@ -39,11 +39,6 @@ func (s *openSegment) readSpans(ctx context.Context, spans []rowSpan) error {
 
 // continueRead is readSpans after the attempts that progress has recorded, unless that is nil.
 func (s *openSegment) continueRead(ctx context.Context, spans []rowSpan, progress *readProgress) error {
-	release, err := s.downloader.readAdmission.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer release()
 	retry := readRetry{progress: progress}
 	if progress == nil {
 		retry.progress = newReadProgress(s)

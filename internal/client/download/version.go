@@ -154,8 +154,9 @@ func (v *Version) recordFailure(err error) {
 	}
 }
 
+// isContextError reports whether the context of a read has ended it, which says nothing of other reads.
 func isContextError(err error) bool {
-	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded)
+	return errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transfer.ErrRefused)
 }
 
 // claimTrailer returns the load of the trailer. If isOwner is set, the caller must call readWithTrailer.

@@ -1,55 +1,50 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
-	"time"
+	"errors"
+	"sync"
 
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
-const (
-	// AdmissionSlotCount is well above the concurrency that saturates a cluster, and well below that at which
-	// servers refuse one connection's requests.
-	AdmissionSlotCount = 768
-	// admissionLease frees the slot of an operation that waits for its input or for a failed server.
-	admissionLease = 3 * time.Second
-)
+// ErrRefused is wrapped by the error of a read that has not waited for overloaded servers. Like the end of a context, it concerns only its caller.
+var ErrRefused = errors.New("the servers' disks are overloaded; retry later")
 
-// Admission bounds the operations of one kind that a client has in progress, and queues the others in order.
-// An operation needs most servers to answer, so when all start at once, each is refused somewhere and none finishes.
-type Admission struct {
-	slots   chan struct{}
-	timeout time.Duration
+// admission is the state of an operation whose caller prefers a refusal to a wait.
+type admission struct {
+	mutex       sync.Mutex
+	isConfirmed bool
+	refusal     error
 }
 
-// NewAdmission returns an Admission of slotCount slots, for each of which an operation waits at most timeout.
-func NewAdmission(slotCount int64, timeout time.Duration) Admission {
-	return Admission{slots: make(chan struct{}, slotCount), timeout: timeout}
-}
+type admissionKey struct{}
 
-// Acquire waits for a slot, or returns errcode.ErrOverloaded after the timeout. The caller must call release once.
-func (a Admission) Acquire(ctx context.Context) (release func(), err error) {
-	select {
-	case a.slots <- struct{}{}:
-	default:
-		select {
-		case a.slots <- struct{}{}:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(a.timeout):
-			return nil, errcode.New(errcode.Overloaded,
-				"the operation waited %s behind others of this client and was not started; start fewer at once", a.timeout)
-		}
+// Admit is that of the public package.
+func (e *Engine) Admit(ctx context.Context) (admitted context.Context, confirm func() error, err error) {
+	if err := cmp.Or(e.CatalogLimiter.checkCapacity(), e.FetchLimiter.checkCapacity(), e.WriteLimiter.checkCapacity()); err != nil {
+		return nil, nil, err
 	}
-	return startLease(func() { <-a.slots }), nil
+	state := new(admission)
+	return context.WithValue(ctx, admissionKey{}, state), func() error {
+		state.mutex.Lock()
+		defer state.mutex.Unlock()
+		state.isConfirmed = true
+		return state.refusal
+	}, nil
 }
 
-// startLease calls freeSlot once: at release, or after admissionLease.
-func startLease(freeSlot func()) (release func()) {
-	lease := time.AfterFunc(admissionLease, freeSlot)
-	return func() {
-		if lease.Stop() {
-			freeSlot()
-		}
+// RefuseOperation returns the error that ends the operation of ctx, or nil if that must wait for the overloaded servers.
+func RefuseOperation(ctx context.Context) error {
+	state, isAdmitted := ctx.Value(admissionKey{}).(*admission)
+	if !isAdmitted {
+		return nil
 	}
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if !state.isConfirmed {
+		state.refusal = errcode.New(errcode.Overloaded, "%w", ErrRefused)
+	}
+	return state.refusal
 }

@@ -23,10 +23,12 @@ type Options struct {
 // Engine holds what the transfers of one client share. It is safe for concurrent use.
 type Engine struct {
 	Options
-	Window  *window.Window
-	Budget  *memory.Budget
-	Health  HealthTable
-	Limiter *FetchLimiter
+	Window *window.Window
+	Budget *memory.Budget
+	Health HealthTable
+	// The limiters admit the steps that wait for no caller: catalog requests, urgent fetches, and writes of one segment.
+	// Budget and Window bound read-ahead and streams.
+	CatalogLimiter, FetchLimiter, WriteLimiter *Limiter
 
 	// backgroundCount counts the batches and reports that a server has yet to answer. idleSignal is sent when it reaches 0.
 	backgroundCount atomic.Int64
@@ -35,7 +37,12 @@ type Engine struct {
 
 // NewEngine returns an Engine. It does no I/O.
 func NewEngine(options Options) *Engine {
-	engine := &Engine{Options: options, Window: window.New(options.Transport), Limiter: NewFetchLimiter(), idleSignal: make(chan struct{}, 1)}
+	engine := &Engine{
+		Options: options, Window: window.New(options.Transport), idleSignal: make(chan struct{}, 1),
+		CatalogLimiter: NewLimiter("catalog requests", maxSlotCount, options.Timeout),
+		FetchLimiter:   NewLimiter("reads", maxSlotCount, options.Timeout),
+		WriteLimiter:   NewLimiter("writes", maxSlotCount, options.Timeout),
+	}
 	engine.Budget = memory.NewBudget(options.MemoryLimit, engine.Window)
 	return engine
 }

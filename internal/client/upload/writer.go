@@ -54,7 +54,15 @@ func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error
 	return u.writeInput(ctx, in, request)
 }
 
-func (u *Uploader) writeInput(ctx context.Context, in *input, request WriteRequest) error {
+func (u *Uploader) writeInput(ctx context.Context, in *input, request WriteRequest) (err error) {
+	// Any other input waits for its producer. A waiting write is no transfer yet, so it does not shrink the batches.
+	if in.isInHead || in.readerAt != nil && in.sizeHint <= segment.MaxPieceDataLength {
+		slot, acquireErr := u.WriteLimiter.Acquire(ctx)
+		if acquireErr != nil {
+			return acquireErr
+		}
+		defer func() { slot.Release(err == nil) }()
+	}
 	u.Budget.AddTransfer()
 	defer u.Budget.RemoveTransfer()
 	deadline := writestate.NewDeadline(u.Timeout, wait.GetMonotonicTime())

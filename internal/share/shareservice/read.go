@@ -156,7 +156,7 @@ func (s *Service) fillBody(ctx context.Context, request *transport.Request, read
 	if request.Priority == transport.Interactive {
 		class = diskqueue.InteractiveRead
 	}
-	release, err := s.options.Store.GetQueue().Admit(ctx, request.Peer.Name, class)
+	release, err := s.options.Store.GetQueue().Admit(ctx, request.Peer.Name, class, request.Header)
 	if err != nil {
 		return err
 	}

@@ -265,7 +265,7 @@ func (s *Store) syncRows(staged *staging.Share) error {
 	state.IsSyncing = true
 	staged.Unlock()
 	// Other appends may wait for this sync, so it does not end with its caller.
-	release, err := s.queue.Admit(context.Background(), staged.GetDescriptor().Writer, diskqueue.Sync)
+	release, err := s.queue.Admit(context.Background(), staged.GetDescriptor().Writer, diskqueue.Sync, nil)
 	staged.Lock()
 	length, isFirst := state.GetReceivedLength(), state.DurableLength == 0
 	if err == nil {

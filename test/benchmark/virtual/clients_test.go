@@ -158,7 +158,7 @@ func TestOverload(t *testing.T) {
 		}
 		f.runPhase("closed loop", workload, bench.Load{ReadShare: 1, Concurrency: int(*operationRate / 5)})
 		for _, factor := range []float64{0.3, 2, 2, 0.3} {
-			f.runPhase(fmt.Sprintf("offered %.0f/s", factor**operationRate), workload, bench.Load{ReadShare: 1, Rate: factor * *operationRate})
+			f.runPhase(fmt.Sprintf("offered %.0f/s", factor**operationRate), workload, bench.Load{ReadShare: 1, Rate: factor * *operationRate, RefusesOverload: true})
 		}
 	})
 }

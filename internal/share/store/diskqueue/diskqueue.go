@@ -52,6 +52,7 @@ type Queue struct {
 	getServiceTime func() time.Duration
 	slots          *fairqueue.Queue
 	isCongested    atomic.Bool
+	ranker         ranker
 
 	mutex sync.Mutex
 	// clientCount counts the clients' operations that wait or run. It has been above slotCount since congestedAt, if isCongested.
@@ -77,19 +78,21 @@ func New(getServiceTime func() time.Duration) *Queue {
 }
 
 // Admit waits until an operation of lab may use the disk. The labs take turns. It returns errcode.ErrOverloaded if ctx ends,
-// or at once if the operation would wait too long. Otherwise the caller must call release.
-func (q *Queue) Admit(ctx context.Context, lab string, class Class) (release func(), err error) {
-	congestedFor := q.addClient(+1)
-	maxWait := maxBurstWait
-	switch {
+// or at once if the operation would wait too long. Otherwise the caller must call release. readID is the same on all servers of one read.
+func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byte) (release func(), err error) {
+	var releaseSlot func()
+	switch congestedFor := q.addClient(+1); {
 	case class == Sync:
-		maxWait = maxSyncWait
+		releaseSlot, err = q.slots.Acquire(ctx, lab, maxSyncWait)
 	case class == BulkRead:
-		maxWait = maxBulkWait
-	case congestedFor >= maxBurstWait:
-		maxWait = maxOverloadWait
+		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBulkWait)
+	case congestedFor < maxBurstWait:
+		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBurstWait)
+	default:
+		if releaseSlot, err = q.slots.AcquireByRank(ctx, lab, q.ranker.getRank(lab, readID), maxOverloadWait); err == nil {
+			q.ranker.countRead(lab)
+		}
 	}
-	releaseSlot, err := q.slots.Acquire(ctx, lab, maxWait)
 	if err != nil {
 		q.addClient(-1)
 		return nil, err

@@ -2,6 +2,8 @@ package diskqueue
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -46,7 +48,7 @@ func (d *testDisk) sendReads(t *testing.T, lab string, interval, duration time.D
 	for range duration / interval {
 		reads.Go(func() {
 			start := time.Now()
-			release, err := d.Admit(t.Context(), lab, InteractiveRead)
+			release, err := d.Admit(t.Context(), lab, InteractiveRead, nil)
 			if err == nil {
 				d.runOperation()
 				release()
@@ -96,6 +98,53 @@ func TestOverloadSparesOtherLabsTheVotersLogAndRepair(t *testing.T) {
 	})
 }
 
+// Each read needs 8 of 16 disks and has its own lab, so neither the turns nor a client's limit help.
+func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const diskCount, readDiskCount, duration = 16, 8, 8 * time.Second
+		var disks []*testDisk
+		for range diskCount {
+			disks = append(disks, newTestDisk())
+		}
+		var reads sync.WaitGroup
+		var completeCount atomic.Int64
+		random, capacity := rand.New(rand.NewPCG(1, 1)), int(duration/serviceTime)*diskCount/readDiskCount
+		for index := range 2 * capacity {
+			lab, servedCount := fmt.Sprint("lab", index), new(atomic.Int64)
+			for _, diskIndex := range random.Perm(diskCount)[:readDiskCount] {
+				reads.Go(func() {
+					if release, err := disks[diskIndex].Admit(t.Context(), lab, InteractiveRead, nil); err == nil {
+						disks[diskIndex].runOperation()
+						if release(); servedCount.Add(1) == readDiskCount {
+							completeCount.Add(1)
+						}
+					}
+				})
+			}
+			time.Sleep(duration / time.Duration(2*capacity))
+		}
+		reads.Wait()
+		t.Logf("%d reads of a capacity of %d", completeCount.Load(), capacity)
+		require.Greater(t, float64(completeCount.Load()), 0.85*float64(capacity))
+	})
+}
+
+func TestLabCannotStarveOthersByChoosingItsRanks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ranks ranker
+		ranks.getRank("busy", nil)
+		for range usageRankBase * freeReadCount {
+			ranks.countRead("busy")
+		}
+		for index := range byte(255) {
+			require.GreaterOrEqual(t, ranks.getRank("busy", []byte{index}), 1.0)
+			require.Less(t, ranks.getRank("quiet", []byte{index}), 1.0)
+		}
+		time.Sleep(2 * rankPeriod)
+		require.Less(t, ranks.getRank("busy", nil), 1.0)
+	})
+}
+
 func TestBurstIsNotRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.Equal(t, 80, newTestDisk().sendReads(t, "lab", time.Millisecond, 80*time.Millisecond).servedCount)
@@ -106,14 +155,14 @@ func TestReadWhoseCallerHasGoneIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := newTestDisk()
 		for range minSlotCount {
-			release, err := disk.Admit(t.Context(), "lab", Sync)
+			release, err := disk.Admit(t.Context(), "lab", Sync, nil)
 			require.NoError(t, err)
 			defer release()
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
 		start := time.Now()
-		_, err := disk.Admit(ctx, "lab", BulkRead)
+		_, err := disk.Admit(ctx, "lab", BulkRead, nil)
 		require.Error(t, err)
 		require.Equal(t, time.Millisecond, time.Since(start))
 		require.False(t, disk.IsCongested())
@@ -123,7 +172,7 @@ func TestReadWhoseCallerHasGoneIsDropped(t *testing.T) {
 func TestFastDiskGetsMoreSlots(t *testing.T) {
 	queue := New(func() time.Duration { return targetBacklog / 100 })
 	for range 100 {
-		_, err := queue.Admit(t.Context(), "lab", InteractiveRead)
+		_, err := queue.Admit(t.Context(), "lab", InteractiveRead, nil)
 		require.NoError(t, err)
 	}
 	require.False(t, queue.IsCongested())
