@@ -54,7 +54,7 @@ type Load struct {
 	Rate float64 `json:"rate"`
 	// Ramp is the time in which the rate rises exponentially from a tenth of Rate.
 	Ramp time.Duration `json:"ramp_ns,omitzero"`
-	// RefusesOverload makes a Store that is an Admitter refuse what exceeds its capacity, as the gateway does.
+	// RefusesOverload makes a Store that is an Admitter refuse what an open loop offers beyond its capacity, as the gateway does.
 	RefusesOverload bool `json:"refuses_overload,omitzero"`
 	// Concurrency is the number of closed-loop workers, used if Rate is 0.
 	Concurrency int `json:"concurrency"`

@@ -158,7 +158,7 @@ func (r *run) performOperation(ctx context.Context, next operation, startTime ti
 	ctx = context.WithoutCancel(ctx)
 	sample := Sample{IsRead: next.isRead}
 	var err error
-	if admitter, canRefuse := next.store.(Admitter); canRefuse && r.load.RefusesOverload {
+	if admitter, canRefuse := next.store.(Admitter); canRefuse && r.load.RefusesOverload && r.load.Rate > 0 {
 		ctx, _, err = admitter.Admit(ctx)
 	}
 	switch {

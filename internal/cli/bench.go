@@ -80,7 +80,7 @@ with the latency of --timeout. The last line of the output is JSON. The objects 
 	options.BoolVar(&report.Load.ColdScan, "cold-scan", false, "read every object once before any is read again")
 	options.Float64Var(&report.Load.Rate, "rate", 0, "operations per second in an open loop; 0 selects a closed loop")
 	options.DurationVar(&report.Load.Ramp, "ramp", 0, "first part of --duration, in which the rate rises from a tenth of --rate")
-	options.BoolVar(&report.Load.RefusesOverload, "refuse-overload", false, "refuse what exceeds the capacity, as the gateway does, instead of queueing it")
+	options.BoolVar(&report.Load.RefusesOverload, "refuse-overload", true, "with --rate, refuse what exceeds the capacity as the gateway does, instead of queueing it")
 	options.IntVar(&report.Load.Concurrency, "concurrency", 16, "workers of the closed loop and of the initial writes")
 	options.DurationVar(&report.Load.Duration, "duration", 10*time.Second, "length of the run; 0 runs until interrupted")
 	options.IntVar(&report.Load.OperationCount, "operations", 0, "end the run after this many operations")

@@ -20,10 +20,8 @@ type Downloader struct {
 	credentials *identity.Credentials
 	zone        int
 
-	// overcommitLimiter admits the fetches for which the budget has no room. No slot waits for a caller.
-	overcommitLimiter *transfer.Limiter
-	placements        placementCache
-	rangeHistory      rangeHistory
+	placements   placementCache
+	rangeHistory rangeHistory
 	// fetchCount counts the fetches in progress.
 	fetchCount atomic.Int64
 
@@ -39,7 +37,6 @@ type Statistics struct {
 func NewDownloader(engine *transfer.Engine, cluster *session.Session, zone int) *Downloader {
 	return &Downloader{
 		Engine: engine, catalog: cluster.Catalog, credentials: cluster.Credentials, zone: zone,
-		overcommitLimiter: transfer.NewLimiter("reads", int(engine.Budget.GetOvercommitSlotCount()), engine.Timeout),
 	}
 }
 

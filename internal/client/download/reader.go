@@ -216,7 +216,7 @@ func (r *Reader) runBatch(s *openSegment, batch *readBatch, load *trailerLoad) {
 // admitOvercommit reserves the bytes of batch, unless it has them. releaseSlot may be called repeatedly.
 func (r *Reader) admitOvercommit(batch *readBatch) (releaseSlot func()) {
 	if downloader := r.version.downloader; batch.isOvercommit {
-		slot, err := downloader.overcommitLimiter.Acquire(r.ctx)
+		slot, err := downloader.OvercommitLimiter.Acquire(r.ctx)
 		// After a timeout the batch goes on without a slot, because a slow link must not fail it.
 		if downloader.Budget.Reserve(batch.shareBytes + batch.plaintextBytes); err == nil {
 			return func() { slot.Release(false) }

@@ -27,6 +27,7 @@ const (
 	// A transfer holds at most allowanceWindowCount times the bytes of the client's window, but may always hold two batches.
 	// That keeps the link busy for most of a second, while one of its batches waits for a TCP retransmission.
 	allowanceWindowCount = 20
+	maxSharingCount      = 128
 	// maxOvercommitBytes bounds the shares and the plaintext of a read's smallest batch.
 	maxOvercommitBytes = 400 << 10
 )
@@ -75,6 +76,9 @@ func (b *Budget) RemoveTransfer() { b.transferCount.Add(-1) }
 // GetTransferCount returns the number of transfers in progress.
 func (b *Budget) GetTransferCount() int64 { return b.transferCount.Load() }
 
+// CountWaiters returns the number of reservations that wait.
+func (b *Budget) CountWaiters() int { return int(b.queue.waiterCount.Load()) }
+
 // GetOvercommitSlotCount returns how many of a read's smallest batches may be fetched beyond the limit at a time.
 func (b *Budget) GetOvercommitSlotCount() int64 {
 	return max(minOverlappingCount, b.limitBytes/guaranteedDivisor/maxOvercommitBytes)
@@ -83,9 +87,9 @@ func (b *Budget) GetOvercommitSlotCount() int64 {
 // HasOverlap reports whether so many transfers run that none needs short batches to keep its own pipeline full.
 func (b *Budget) HasOverlap() bool { return b.transferCount.Load() >= minOverlappingCount }
 
-// GetEqualPart returns one transfer's part of the limit.
+// GetEqualPart returns one transfer's part of the limit. Smaller parts than that of maxSharingCount transfers would only multiply the messages.
 func (b *Budget) GetEqualPart() int64 {
-	return b.limitBytes / max(1, b.transferCount.Load())
+	return b.limitBytes / min(max(1, b.transferCount.Load()), maxSharingCount)
 }
 
 // TryReserve reserves byteCount bytes if they fit under the limit.

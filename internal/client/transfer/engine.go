@@ -29,6 +29,9 @@ type Engine struct {
 	// The limiters admit the steps that wait for no caller: catalog requests, urgent fetches, and writes of one segment.
 	// Budget and Window bound read-ahead and streams.
 	CatalogLimiter, FetchLimiter, WriteLimiter *Limiter
+	// OvercommitLimiter admits the fetches for which Budget has no room. No slot waits for a caller.
+	OvercommitLimiter *Limiter
+	backlog           backlogState
 
 	// backgroundCount counts the batches and reports that a server has yet to answer. idleSignal is sent when it reaches 0.
 	backgroundCount atomic.Int64
@@ -44,5 +47,6 @@ func NewEngine(options Options) *Engine {
 		WriteLimiter:   NewLimiter("writes", maxSlotCount, options.Timeout),
 	}
 	engine.Budget = memory.NewBudget(options.MemoryLimit, engine.Window)
+	engine.OvercommitLimiter = NewLimiter("reads", int(engine.Budget.GetOvercommitSlotCount()), options.Timeout)
 	return engine
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -19,15 +18,13 @@ const (
 	// slotLease frees the slot of an operation that waits for its input or for a failed server.
 	slotLease = 3 * time.Second
 
-	// An overload begins when more than delayedBacklog operations, most of them delayed, have been in progress for backlogDuration.
-	// A client that starts overloaded knows no lower latency, so maxBacklog operations suffice without a delay.
-	delayedBacklog, maxBacklog = 512, 2 * maxSlotCount
-	backlogDuration            = time.Second
-	// It ends when no operation has been refused or has waited for overloadExpiry.
+	// An overload ends when no operation has been refused or has waited for overloadExpiry.
 	overloadExpiry = 2 * time.Second
 
 	// An operation is delayed if it takes twice the base latency, and at least minDelay more. Shorter queues give too small batches.
-	minDelay = 30 * time.Millisecond
+	minDelay = 50 * time.Millisecond
+	// During an overload, an admitted operation waits for a slot for a quarter of its latency, or for minSlotWait.
+	minSlotWait = 15 * time.Millisecond
 	// A refusal multiplies the limit by refusalFactor. A delayed operation scales it toward the target, by a factor between the two.
 	refusalFactor, delayFactor = 0.5, 0.8
 	// smoothingDivisor is the reciprocal of the weight of a new sample in the moving averages.
@@ -49,9 +46,8 @@ type Limiter struct {
 	// limit is 0 unless there is an overload. While isStarting, it doubles in each round.
 	limit      float64
 	isStarting bool
-	// operationCount counts those that wait or run. It has been a backlog since backlogTime, unless that is 0.
+	// operationCount counts those that wait or run.
 	operationCount int
-	backlogTime    time.Duration
 	// baseLatency is the lowest meanLatency since the limit was last at its minimum.
 	meanLatency, baseLatency time.Duration
 	// delayedFraction is the moving average of the delayed or refused operations. The limit falls only if they are the
@@ -133,7 +129,7 @@ func (l *Limiter) isLimitedLocked() bool {
 	if l.limit == 0 {
 		return false
 	}
-	if now := wait.GetMonotonicTime(); l.operationCount > min(int(l.limit), delayedBacklog) {
+	if now := wait.GetMonotonicTime(); l.operationCount > int(l.limit) {
 		l.expiryTime = now + overloadExpiry
 	} else if now > l.expiryTime {
 		l.limit = 0
@@ -142,13 +138,13 @@ func (l *Limiter) isLimitedLocked() bool {
 	return l.limit != 0
 }
 
-// checkCapacity returns errcode.ErrOverloaded during an overload, if the waiting operations exceed a quarter of the limit.
+// checkCapacity returns errcode.ErrOverloaded during an overload, if enough operations wait.
 func (l *Limiter) checkCapacity() error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.isLimitedLocked() && float64(l.operationCount) > 1.25*l.limit {
-		return errcode.New(errcode.Overloaded, "the cluster or this machine is overloaded: this client has %d %s in progress, and capacity for %d; retry later",
-			l.operationCount, l.name, int(l.limit))
+	waitingFraction := max(0.25, float64(minSlotWait)/float64(max(l.meanLatency, minSlotWait)))
+	if l.isLimitedLocked() && float64(l.operationCount) > (1+waitingFraction)*l.limit {
+		return newBacklogError(l.operationCount, l.name)
 	}
 	return nil
 }
@@ -171,17 +167,14 @@ func (l *Limiter) recordDelayLocked(isDelayed bool) bool {
 func (l *Limiter) recordLatency(startTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := wait.GetMonotonicTime()
-	latency := max(now-startTime, 1)
+	latency := max(wait.GetMonotonicTime()-startTime, 1)
 	l.meanLatency = cmp.Or(l.meanLatency, latency)
 	l.meanLatency += (latency - l.meanLatency) / smoothingDivisor
 	l.baseLatency = min(cmp.Or(l.baseLatency, latency), l.meanLatency)
 	targetDelay, delay := max(l.baseLatency, minDelay), latency-l.baseLatency
 	areMostDelayed := l.recordDelayLocked(delay > targetDelay)
 	switch {
-	case !l.isLimitedLocked():
-		l.checkBacklogLocked(now, areMostDelayed)
-	case startTime < l.decreaseTime:
+	case !l.isLimitedLocked() || startTime < l.decreaseTime:
 	case delay > targetDelay && areMostDelayed && l.limit < minLimit+1:
 		// This client's own concurrency is not the cause. Its operations may have become larger.
 		l.baseLatency += (latency - l.baseLatency) / smoothingDivisor
@@ -195,17 +188,20 @@ func (l *Limiter) recordLatency(startTime time.Duration) {
 	}
 }
 
-// checkBacklogLocked detects an overload of cores, at which nothing is refused. The limit then starts at its minimum, which measures the base latency.
-func (l *Limiter) checkBacklogLocked(now time.Duration, areMostDelayed bool) {
-	switch {
-	case l.operationCount <= delayedBacklog || l.operationCount <= maxBacklog && !areMostDelayed:
-		l.backlogTime = 0
-	case l.backlogTime == 0:
-		l.backlogTime = now
-	case now-l.backlogTime >= backlogDuration:
-		l.decreaseLimitLocked(minLimit)
-		l.isStarting, l.backlogTime, l.delayedFraction, l.expiryTime = true, 0, 0, now+overloadExpiry
-	}
+// getBacklog returns the number of operations that wait or run, and whether most recent ones were delayed.
+func (l *Limiter) getBacklog() (operationCount int, areMostDelayed bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.operationCount, l.delayedFraction > 0.5
+}
+
+// startLimit begins an overload at the operations in progress. If those are few, the first rounds measure the base latency.
+func (l *Limiter) startLimit() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.decreaseLimitLocked(float64(l.operationCount))
+	l.isStarting, l.delayedFraction, l.meanLatency, l.baseLatency = true, 0, 0, 0
+	l.expiryTime = wait.GetMonotonicTime() + overloadExpiry
 }
 
 func (l *Limiter) decreaseLimitLocked(limit float64) {

@@ -78,7 +78,7 @@ func TestLimiterNeedsRefusalAndDelayedMajority(t *testing.T) {
 
 // saturatedCore serves one operation at a time and refuses none. Each operation also waits for a round trip.
 type saturatedCore struct {
-	limiter                *Limiter
+	engine                 *Engine
 	serviceTime, roundTrip time.Duration
 
 	mutex     sync.Mutex
@@ -86,9 +86,14 @@ type saturatedCore struct {
 	latencies []time.Duration
 }
 
+func (c *saturatedCore) admit(t *testing.T) error {
+	_, _, err := c.engine.Admit(t.Context())
+	return err
+}
+
 func (c *saturatedCore) runOperation(t *testing.T) {
 	startTime := time.Now()
-	slot, err := c.limiter.Acquire(t.Context())
+	slot, err := c.engine.WriteLimiter.Acquire(t.Context())
 	assert.NoError(t, err)
 	c.mutex.Lock()
 	c.idleAt = time.Now().Add(max(0, time.Until(c.idleAt)) + c.serviceTime)
@@ -108,7 +113,7 @@ func (c *saturatedCore) offerLoad(t *testing.T, factor float64, duration time.Du
 	c.mutex.Unlock()
 	admittedCount := 0
 	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Duration(float64(c.serviceTime) / factor)) {
-		if c.limiter.checkCapacity() == nil {
+		if c.admit(t) == nil {
 			admittedCount++
 			go c.runOperation(t)
 		}
@@ -122,7 +127,7 @@ func TestLimiterFindsTheCapacityOfSaturatedCores(t *testing.T) {
 	for name, idleDuration := range map[string]time.Duration{"after a low load": time.Second, "from the start": 0} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				core := &saturatedCore{limiter: NewLimiter("writes", maxSlotCount, time.Minute), serviceTime: time.Millisecond, roundTrip: 60 * time.Millisecond}
+				core := &saturatedCore{engine: NewEngine(Options{Timeout: time.Minute, MemoryLimit: 1 << 28}), serviceTime: time.Millisecond, roundTrip: 60 * time.Millisecond}
 				if idleDuration > 0 {
 					core.offerLoad(t, 0.3, idleDuration)
 				}
@@ -133,7 +138,7 @@ func TestLimiterFindsTheCapacityOfSaturatedCores(t *testing.T) {
 				assert.LessOrEqual(t, maxLatency, 3*core.roundTrip)
 
 				core.offerLoad(t, 0.3, 3*time.Second)
-				assert.False(t, core.limiter.IsLimited())
+				assert.False(t, core.engine.WriteLimiter.IsLimited())
 				time.Sleep(time.Second)
 			})
 		})
@@ -142,12 +147,12 @@ func TestLimiterFindsTheCapacityOfSaturatedCores(t *testing.T) {
 
 func TestLimiterRefusesNoClosedLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		core := &saturatedCore{limiter: NewLimiter("writes", maxSlotCount, time.Minute), serviceTime: time.Millisecond}
+		core := &saturatedCore{engine: NewEngine(Options{Timeout: time.Minute, MemoryLimit: 1 << 28}), serviceTime: time.Millisecond}
 		var workers sync.WaitGroup
 		for range delayedBacklog {
 			workers.Go(func() {
 				for range 10 {
-					assert.NoError(t, core.limiter.checkCapacity())
+					assert.NoError(t, core.admit(t))
 					core.runOperation(t)
 				}
 			})

@@ -22,7 +22,7 @@ const (
 	// A read may wait for maxBurstWait. Once there have been waiters for that long, an interactive one may wait for maxOverloadWait only.
 	// The callers of bulk reads have windows, which a longer wait closes.
 	maxBurstWait    = time.Second
-	maxOverloadWait = 150 * time.Millisecond
+	maxOverloadWait = 80 * time.Millisecond
 	maxBulkWait     = 5 * time.Second
 	// maxSyncWait is longer than any client waits. A refused sync would close its extent.
 	maxSyncWait = time.Hour
@@ -86,12 +86,11 @@ func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byt
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxSyncWait)
 	case class == BulkRead:
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBulkWait)
-	case congestedFor < maxBurstWait:
+	case congestedFor < maxBurstWait && !q.ranker.hasRecentRefusal():
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBurstWait)
 	default:
-		if releaseSlot, err = q.slots.AcquireByRank(ctx, lab, q.ranker.getRank(lab, readID), maxOverloadWait); err == nil {
-			q.ranker.countRead(lab)
-		}
+		releaseSlot, err = q.slots.AcquireByRank(ctx, lab, q.ranker.getRank(lab, readID), maxOverloadWait)
+		q.ranker.recordResult(lab, err == nil)
 	}
 	if err != nil {
 		q.addClient(-1)

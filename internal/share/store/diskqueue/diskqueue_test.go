@@ -125,7 +125,7 @@ func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
 		}
 		reads.Wait()
 		t.Logf("%d reads of a capacity of %d", completeCount.Load(), capacity)
-		require.Greater(t, float64(completeCount.Load()), 0.85*float64(capacity))
+		require.Greater(t, float64(completeCount.Load()), 0.75*float64(capacity))
 	})
 }
 
@@ -134,7 +134,7 @@ func TestLabCannotStarveOthersByChoosingItsRanks(t *testing.T) {
 		var ranks ranker
 		ranks.getRank("busy", nil)
 		for range usageRankBase * freeReadCount {
-			ranks.countRead("busy")
+			ranks.recordResult("busy", true)
 		}
 		for index := range byte(255) {
 			require.GreaterOrEqual(t, ranks.getRank("busy", []byte{index}), 1.0)

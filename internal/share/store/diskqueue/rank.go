@@ -21,8 +21,9 @@ const (
 // Every server therefore draws the same rank from 0 to 1 for a read. A lab could search for low ranks, so its usage is added.
 // The clocks affect only the goodput.
 type ranker struct {
-	mutex  sync.Mutex
-	period int64
+	mutex     sync.Mutex
+	period    int64
+	refusedAt time.Time
 	// readCounts and previousCounts hold the admitted reads of each lab in the current period and in the one before.
 	readCounts, previousCounts map[string]int
 }
@@ -41,9 +42,20 @@ func (r *ranker) getRank(lab string, readID []byte) float64 {
 	return float64(hash)/math.MaxUint64 + math.Log(usage)/math.Log(usageRankBase)
 }
 
-// countRead follows getRank.
-func (r *ranker) countRead(lab string) {
+// recordResult follows getRank.
+func (r *ranker) recordResult(lab string, isAdmitted bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.readCounts[lab]++
+	if isAdmitted {
+		r.readCounts[lab]++
+	} else {
+		r.refusedAt = time.Now()
+	}
+}
+
+// hasRecentRefusal keeps the pauses that refusals cause from making the next reads a burst.
+func (r *ranker) hasRecentRefusal() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return time.Since(r.refusedAt) < rankPeriod
 }
