@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -99,5 +100,45 @@ func TestOverloadedReadsAreRefusedEarly(t *testing.T) {
 		// The p99 of 600 reads varies by a quarter with the scheduling of goroutines.
 		require.LessOrEqual(t, overloaded.getPercentile(95), 3*unloaded.getPercentile(99))
 		require.LessOrEqual(t, recovered.getPercentile(50), unloaded.getPercentile(99))
+	})
+}
+
+func TestRefusalEndsOnlyAnUnconfirmedRead(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		busy, client := clienttest.Open(t, cluster, coset.Options{}), clienttest.Open(t, cluster, coset.Options{})
+		data := clienttest.GenerateData("key", 2000)
+		clienttest.PutData(t, busy, "key", data)
+		clienttest.RequireData(t, busy, "key", data)
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Reads, PathContains: "/shares", Delay: 4 * time.Second}, clustertest.AllServers)
+		var reads sync.WaitGroup
+		defer reads.Wait()
+		startRead := func(ctx context.Context, client *coset.Client) {
+			reads.Go(func() {
+				actual, err := clienttest.ReadData(ctx, client, "key")
+				assert.NoError(t, err)
+				assert.Equal(t, data, actual)
+			})
+		}
+		const diskSlotCount = 4
+		for range diskSlotCount {
+			startRead(t.Context(), busy)
+		}
+		time.Sleep(500 * time.Millisecond)
+
+		unconfirmed, confirm, err := client.Admit(t.Context())
+		require.NoError(t, err)
+		confirmed, confirmAtOnce, err := client.Admit(t.Context())
+		require.NoError(t, errors.Join(err, confirmAtOnce()))
+		// This read waits for the trailer that the refused one loads.
+		reads.Go(func() {
+			time.Sleep(100 * time.Millisecond)
+			startRead(confirmed, client)
+		})
+		startTime := time.Now()
+		_, err = clienttest.ReadData(unconfirmed, client, "key")
+		require.ErrorIs(t, err, coset.ErrOverloaded)
+		require.Less(t, time.Since(startTime), 2*time.Second)
+		require.ErrorIs(t, confirm(), coset.ErrOverloaded)
 	})
 }

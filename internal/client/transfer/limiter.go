@@ -21,8 +21,10 @@ const (
 	// An overload ends when no operation has been refused or has waited for overloadExpiry.
 	overloadExpiry = 2 * time.Second
 
-	// An operation is delayed if it takes twice the base latency, and at least minDelay more. Shorter queues give too small batches.
-	minDelay = 50 * time.Millisecond
+	// An operation is delayed if it takes half more than the base latency, and at least minDelay more. Shorter queues give too small batches.
+	minDelay = 40 * time.Millisecond
+	// If the limit has not fallen for baseLifetime and is still at its minimum, the operations have become slower by themselves.
+	baseLifetime = 5 * time.Second
 	// During an overload, an admitted operation waits for a slot for a quarter of its latency, or for minSlotWait.
 	minSlotWait = 15 * time.Millisecond
 	// A refusal multiplies the limit by refusalFactor. A delayed operation scales it toward the target, by a factor between the two.
@@ -48,8 +50,9 @@ type Limiter struct {
 	isStarting bool
 	// operationCount counts those that wait or run.
 	operationCount int
-	// baseLatency is the lowest meanLatency since the limit was last at its minimum.
-	meanLatency, baseLatency time.Duration
+	// baseLatency is the lowest meanLatency of the operations that have started since resetTime. lowestLatency is that of one
+	// operation since decreaseTime.
+	meanLatency, baseLatency, lowestLatency, resetTime time.Duration
 	// delayedFraction is the moving average of the delayed or refused operations. The limit falls only if they are the
 	// majority, so one overloaded placement does not limit the use of the others.
 	delayedFraction float64
@@ -167,17 +170,25 @@ func (l *Limiter) recordDelayLocked(isDelayed bool) bool {
 func (l *Limiter) recordLatency(startTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	latency := max(wait.GetMonotonicTime()-startTime, 1)
+	if startTime < l.resetTime {
+		return
+	}
+	now := wait.GetMonotonicTime()
+	latency := max(now-startTime, 1)
+	l.lowestLatency = min(cmp.Or(l.lowestLatency, latency), latency)
 	l.meanLatency = cmp.Or(l.meanLatency, latency)
 	l.meanLatency += (latency - l.meanLatency) / smoothingDivisor
 	l.baseLatency = min(cmp.Or(l.baseLatency, latency), l.meanLatency)
-	targetDelay, delay := max(l.baseLatency, minDelay), latency-l.baseLatency
+	targetDelay, delay := max(l.baseLatency/2, minDelay), latency-l.baseLatency
 	areMostDelayed := l.recordDelayLocked(delay > targetDelay)
 	switch {
 	case !l.isLimitedLocked() || startTime < l.decreaseTime:
 	case delay > targetDelay && areMostDelayed && l.limit < minLimit+1:
-		// This client's own concurrency is not the cause. Its operations may have become larger.
-		l.baseLatency += (latency - l.baseLatency) / smoothingDivisor
+		if now-l.decreaseTime >= baseLifetime {
+			l.baseLatency = max(l.baseLatency, l.lowestLatency)
+			l.decreaseLimitLocked(minLimit)
+		}
+		l.setLimitLocked(minLimit)
 	case delay > targetDelay && areMostDelayed:
 		l.decreaseLimitLocked(min(max(float64(targetDelay)/float64(delay), refusalFactor), delayFactor) * l.limit)
 	case l.operationCount <= int(l.limit):
@@ -200,12 +211,12 @@ func (l *Limiter) startLimit() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.decreaseLimitLocked(float64(l.operationCount))
-	l.isStarting, l.delayedFraction, l.meanLatency, l.baseLatency = true, 0, 0, 0
+	l.isStarting, l.delayedFraction, l.meanLatency, l.baseLatency, l.resetTime = true, 0, 0, 0, l.decreaseTime
 	l.expiryTime = wait.GetMonotonicTime() + overloadExpiry
 }
 
 func (l *Limiter) decreaseLimitLocked(limit float64) {
-	l.decreaseTime, l.isStarting = wait.GetMonotonicTime(), false
+	l.decreaseTime, l.isStarting, l.lowestLatency = wait.GetMonotonicTime(), false, 0
 	l.setLimitLocked(limit)
 }
 

@@ -145,6 +145,21 @@ func TestLimiterFindsTheCapacityOfSaturatedCores(t *testing.T) {
 	}
 }
 
+func TestLimiterRecoversWhenOperationsBecomeSlower(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		core := &saturatedCore{engine: NewEngine(Options{Timeout: time.Minute, MemoryLimit: 1 << 28}), serviceTime: 5 * time.Millisecond}
+		core.offerLoad(t, 0.3, time.Second)
+		core.offerLoad(t, 2, 10*time.Second)
+		core.mutex.Lock()
+		core.roundTrip = 100 * time.Millisecond
+		core.mutex.Unlock()
+		core.offerLoad(t, 2, 2*baseLifetime)
+		goodput, _ := core.offerLoad(t, 2, 5*time.Second)
+		assert.GreaterOrEqual(t, goodput, 0.95)
+		time.Sleep(time.Second)
+	})
+}
+
 func TestLimiterRefusesNoClosedLoop(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		core := &saturatedCore{engine: NewEngine(Options{Timeout: time.Minute, MemoryLimit: 1 << 28}), serviceTime: time.Millisecond}

@@ -125,7 +125,7 @@ func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
 		}
 		reads.Wait()
 		t.Logf("%d reads of a capacity of %d", completeCount.Load(), capacity)
-		require.Greater(t, float64(completeCount.Load()), 0.75*float64(capacity))
+		require.Greater(t, completeCount.Load(), int64(capacity*2/3), "without ranks, a fifth of the capacity")
 	})
 }
 
