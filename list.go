@@ -3,6 +3,7 @@ package coset
 import (
 	"context"
 	"iter"
+	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 )
@@ -43,15 +44,18 @@ func (o ListOptions) toCatalog(bucket string) (catalog.ListRequest, error) {
 	return request, validatePage(bucket, o.Limit, o.Prefix, o.Delimiter, o.StartAfter)
 }
 
-// List returns one page of the keys of bucket.
+// List returns one page of the keys of bucket. It omits a withdrawn version like any purged one, so a page may be short, but is empty only at the end.
 func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (ListPage, error) {
 	request, err := options.toCatalog(bucket)
 	if err != nil {
 		return ListPage{}, err
 	}
-	response, err := callCatalog(ctx, c, c.cluster.Catalog.List, request)
-	if err != nil {
-		return ListPage{}, err
+	var response *catalog.ListResponse
+	for ; response == nil || response.IsTruncated && len(response.Objects)+len(response.CommonPrefixes) == 0; request.StartAfter = response.NextStartAfter {
+		if response, err = callCatalog(ctx, c, c.cluster.Catalog.List, request); err != nil {
+			return ListPage{}, err
+		}
+		response.Objects = slices.DeleteFunc(response.Objects, func(object catalog.ListedObject) bool { return object.Lock.IsWithdrawn })
 	}
 	objects := convertSlice(response.Objects, func(object catalog.ListedObject) ObjectInfo {
 		return newObjectInfo(bucket, object.Key, object.VersionSummary)

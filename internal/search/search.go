@@ -184,7 +184,7 @@ func (s *search) listEntries(ctx context.Context, cursor coset.Cursor) error {
 	}
 	if s.IncludesKeptVersions {
 		for version, err := range s.client.ListAllVersions(ctx, s.Bucket, s.Prefix) {
-			if err := add(version.ObjectInfo, !version.DeleteMarker && !version.Alias, err); err != nil {
+			if err := add(version.ObjectInfo, !version.DeleteMarker && !version.Alias && !version.Lock.IsWithdrawn, err); err != nil {
 				return err
 			}
 		}

@@ -77,10 +77,7 @@ func (s *Service) handleDestroyedVersion(ctx context.Context, peer *identity.Pee
 }
 
 func (s *Service) registerLocks() {
-	registerQuery(s, catalog.LockLogEndpoint, func(peer *identity.Peer, _ *objectlock.LogRange) error { return peer.RequireServer() },
-		func(view *queries.View, _ *identity.Peer, selected *objectlock.LogRange) (*objectlock.LogPage, error) {
-			return view.ListLockLog(*selected)
-		})
+	registerHandler(s, catalog.LockLogEndpoint, s.handleLockLog)
 	locks.RegisterKeeper(s.options.Server, s.options.Catalog, s.options.FS, s.options.DataDirectory)
 	s.locks = locks.NewLeader(locks.Options{
 		Credentials: s.options.Credentials, Server: s.options.Server, Client: s.options.Client, Logger: s.options.Logger,
@@ -130,4 +127,19 @@ func (s *Service) registerChangeQueries() {
 		}
 		return s.changes.AwaitChanges(ctx, peer, request.Request)
 	})
+}
+
+// handleLockLog needs ReadIndex only for a range that this voter has not applied yet, because an applied entry is committed.
+func (s *Service) handleLockLog(ctx context.Context, peer *identity.Peer, selected *objectlock.LogRange) (*objectlock.LogPage, error) {
+	if err := cmp.Or(peer.RequireServer(), s.checkServing()); err != nil {
+		return nil, err
+	}
+	page, err := readLocal(s, func(view *queries.View) *objectlock.LogPage {
+		page, _ := view.ListLockLog(*selected) // The read below returns the refusal.
+		return page
+	})
+	if err == nil && page != nil {
+		return page, nil
+	}
+	return readLinearizable(ctx, s, func(view *queries.View) (*objectlock.LogPage, error) { return view.ListLockLog(*selected) })
 }

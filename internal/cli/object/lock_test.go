@@ -43,6 +43,11 @@ func TestLockedVersionOutlastsItsPurge(t *testing.T) {
 			require.Contains(t, runCommand(base.ExitPermission, command), id)
 		}
 		require.Contains(t, runCommand(base.ExitPermission, "get genomes/patient -"+lab), "was purged")
+		clitest.PutText(t, "other", "genomes/sibling")
+		directory := t.TempDir()
+		runCommand(0, "get -r genomes "+directory+lab)
+		require.Equal(t, map[string]string{"sibling": "other"}, clitest.ReadTree(t, directory))
+		require.Contains(t, runCommand(0, "ls --versions --json genomes"), `"withdrawn"`)
 		runCommand(base.ExitPermission, "cp genomes/patient genomes/copy"+lab)
 		require.Equal(t, "clinical", runCommand(0, "get genomes/patient -"))
 

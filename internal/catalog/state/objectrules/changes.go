@@ -11,6 +11,9 @@ func (t *Rules) appendChange(bucket *schema.BucketRecord, kind changelog.Kind, k
 	if !t.HasFormat5() {
 		return
 	}
+	if object.Lock.IsWithdrawn {
+		kind = changelog.Delete // Listings omit the version too.
+	}
 	bounds := &bucket.Changes
 	if bounds.End++; bounds.End == bounds.Start+1 {
 		t.scheduleChangeTrim(bucket)

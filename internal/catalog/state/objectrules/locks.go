@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -94,7 +95,9 @@ func (t *Rules) storeLock(bucket *schema.BucketRecord, entry *schema.HistoryReco
 	previous := entry.Object.Lock
 	entry.Object.Lock = lock
 	if t.logLock(bucket, entry.Key, entry.Object); entry.Sequence == 0 {
-		t.StoreRecord(schema.MakeObjectKey(bucket.Name, entry.Key), entry.Object)
+		if t.StoreRecord(schema.MakeObjectKey(bucket.Name, entry.Key), entry.Object); lock.IsWithdrawn && !previous.IsWithdrawn {
+			t.appendChange(bucket, changelog.Delete, entry.Key, entry.Object)
+		}
 	} else {
 		t.StoreRecord(schema.MakeHistoryKey(bucket.Name, entry.Key, entry.Sequence), entry)
 	}
