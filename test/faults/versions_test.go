@@ -36,12 +36,14 @@ func (c *campaign) runVersionWorker(ctx context.Context) {
 
 // checkKeptVersions must follow stopWorkers.
 func (c *campaign) checkKeptVersions() {
-	c.logEvent("read every kept version, after %d undeletes and %d confirmed purges", c.versioned.UndeleteCount, c.versioned.PurgeCount)
+	c.logEvent("read every kept version, after %d undeletes, %d confirmed purges and %d locks",
+		c.versioned.UndeleteCount, c.versioned.PurgeCount, c.versioned.CountLocks())
 	c.versioned.Client = c.inspector.client.(libraryClient).Client
 	require.NoError(c.test, c.versioned.ReadAll(c.test.Context()))
 }
 
 func (c *campaign) purgeVersionedBucket() {
+	c.waitUntil("the legal holds are released", c.versioned.ReleaseLocks)
 	purge := func() error {
 		_, err := c.versioned.Client.Purge(c.test.Context(), versions.Bucket, "", coset.PurgeOptions{Recursive: true})
 		return err

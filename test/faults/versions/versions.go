@@ -52,6 +52,8 @@ type Workload struct {
 	aliasCount int
 	// archive holds the acknowledged versions of earlier keys.
 	archive []version
+	// locked holds the versions with an acknowledged legal hold. No restore removes one.
+	locked []version
 }
 
 // CreateBucket may be repeated after an error.
@@ -83,11 +85,15 @@ func (w *Workload) MarkBackup() (markRestore func()) {
 func (w *Workload) RunOperation(ctx context.Context, mayChange bool) (err error) {
 	switch percent := w.Random.IntN(100); {
 	case !mayChange || percent < 20:
-		if all := slices.Concat(w.history, w.archive); len(all) > 0 {
+		if all := slices.Concat(w.history, w.locked, w.archive); len(all) > 0 {
 			return w.readVersion(ctx, all[w.Random.IntN(1+w.Random.IntN(len(all)))])
 		}
+	case percent < 25 && len(w.locked) > 0:
+		return w.checkLock(ctx, w.locked[w.Random.IntN(len(w.locked))])
 	case percent < 35:
 		return w.checkHistory(ctx)
+	case len(w.history) >= 2 && w.keyNumber%lockedKeyInterval == 1:
+		return w.lockVersion(ctx)
 	case len(w.history) >= maxHistoryLength || w.aliasCount >= maxAliasCount:
 		return w.purgeKey(ctx)
 	case percent < 65 || len(w.history) == 0:
@@ -207,7 +213,7 @@ func (w *Workload) readVersion(ctx context.Context, v version) error {
 
 // ReadAll returns the first error of a read of every version that must exist.
 func (w *Workload) ReadAll(ctx context.Context) error {
-	for _, v := range slices.Concat(w.history, w.archive) {
+	for _, v := range slices.Concat(w.history, w.locked, w.archive) {
 		if err := w.readVersion(ctx, v); err != nil {
 			return err
 		}
