@@ -39,6 +39,7 @@
 - [Late writes: the catalog refuses a mutation whose key has changed since it was sent](late-writes.md)
 - [The operate grant, and gateway keys that fail closed](least-privilege.md)
 - [Faults in a local cluster](local-cluster.md)
+- [Retention dates and legal holds](locks.md)
 - [Manifests: the catalog's records of extents, and their reader](manifests.md)
 - [A shorter manual](manual.md)
 - [9,000 clients: the leader, connections and the page cache](many-clients.md)

@@ -1,7 +1,7 @@
 # Grants, people, locks and an offline root
 
 This is a design on paper, by a model that read the code. **Nothing was built, run or measured.** The first section checks another author's design; the rest has had no independent check.
-**Grants and people have since been [reviewed](../reviews/access-design.md) and [built](prefix-grants.md), with changes that take precedence.** So have [the root and limited keys](offline-root.md), and an [origin check](origin-check.md) replaces the peer keys.
+**Grants and people have since been [reviewed](../reviews/access-design.md) and [built](prefix-grants.md), with changes that take precedence. So have [locks](locks.md).** So have [the root and limited keys](offline-root.md), and an [origin check](origin-check.md) replaces the peer keys.
 It needs catalog format 5, and supersedes the storage of revocations and locks in [the formats](new-formats.md#catalog-format-5).
 
 ## Check of the names

@@ -15,6 +15,8 @@ At commit `5b39871`, 60 tests cover versioning, delete markers and CORS without 
 The other 15 need an ACL, and 4 of them also Signature Version 2. They include all CORS tests but `set_cors`, because those create a public
 bucket. With a private one, the 7 that send only preflight requests under Version 4 pass.
 
+At that commit, all 39 tests of Object Lock [pass](../decisions/locks.md#checks).
+
 To repeat the run, give the suite the gateway's key pair for every user and an empty `api_name`, set
 `BOTO_DISABLE_CRT=true` if `awscrt` is installed, and start from a cluster without buckets.
 
