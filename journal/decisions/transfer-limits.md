@@ -59,12 +59,12 @@ or not filling the gaps between readers, cut that to 1.0 to 1.7, but cost 5 to 1
 | Two batches | 1.8 to 9.7 s; 540 to 940 ms | 5.7 to 5.8 | 9.4 to 12.0 |
 | **One**. Ten of them fit since the default memory is 1 GB | 1.8 s; 370 ms | 4.5 to 4.7 | 8.8 to 9.6 |
 
-The second binary also had half an hour of other changes.
+The second binary also had other changes. The real mix, which was offered several times what the host could compute, made 335 and 336 seeks per GB with two batches, and 201 with one. Its median on a quiet machine is not measured.
 
 ## Cold ranges
 
 A range costs one seek on each of 54 to 57 servers in either release. 790e806 read from a part's key block to its trailer, which filled the cache of the benchmark's small dataset as a side effect (inferred).
-A short read of an extent that misses now reads 32 KiB more, for 2% of a seek. Runs at 30% of the disks' time gave 64 ranges per second before, and 76 and 80 after. **That gain is cache hits.** Uniformly random ranges
+A short read of an extent that misses now reads 32 KiB more, for 2% of a seek. Runs at 30% of the disks' time gave 64 ranges per second before, and 72, 76 and 80 after. **That gain is cache hits.** Uniformly random ranges
 of 2 PB get none, but a region query that continues does.
 
 Reads of 4 KB took the same CPU time as in 790e806: 6.8 to 7.2 against 7.3 to 8.9 s in the client for 4,000, and 20 against 19 to 23 s on the servers. Their rate was not measured on a quiet machine.
