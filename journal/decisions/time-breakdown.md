@@ -66,3 +66,8 @@ placements of their own, none had filled. At 2 million files the spread vanishes
 | The voters' disks are saturated at 266 operations/s | Each first read and each write syncs on the voters. Group commit absorbs more load, but every request waits for a busy disk |
 | A cold range costs 61 seeks | A gateway without the file's key fetches a key block from 54 servers. The fleet's disks saturate at 1,450 such ranges per second |
 | 9,000 clients starting within 10 s | At the measured 2.3 ms per connection, their handshakes alone need 16 s of the clients' 80 cores |
+
+## With the new throttle, one memory budget and admission
+
+Three questions need the full size again. Does a group plus 2 rebuild, now that a server stays within one memory limit? What limits a server's rebuild without the old throttle? And do 9,000 clients reach 2,660
+operations/s from a cold start, if their machines have the [300 cores that the handshakes need](many-clients.md)? One machine's 32 cores can answer none of them.
