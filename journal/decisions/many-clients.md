@@ -57,7 +57,6 @@ That run preceded the brief status and the later fallback. 20 million entries we
 ## Not done
 
 - A voter refuses by the wait for its queues, which see a slow disk or a long query, but not a lack of cores. A refusal costs about as much as a lookup.
-- A client with a nearby voter could fetch from that voter's answer before the quorum's, which would save a first read one round trip.
 - The map is fetched whole from two voters after each change: 17 KB at 990 servers.
 
 ## A new client falls back early
@@ -65,3 +64,44 @@ That run preceded the brief status and the later fallback. 20 million entries we
 At first a new client, too, waited for two replies before it fell back to ReadIndex. With four groups drained and a round trip of 400 ms, 23 to 58 of 100 lookups then exceeded a
 timeout of 2 s, against none before. Asking more voters for the version did not help, nor did waiting for the hedged ones. A client without connections to a quorum therefore falls back after 500 ms
 again, and none of 300 lookups failed. What that adds to a burst of new clients is not measured.
+
+## The roofline of 2,660 operations per second
+
+[The run at full size](time-breakdown.md) collapsed at that rate. These bounds are computed for its machines: 80 cores for the clients, and 240 for 600 servers.
+
+| Resource | Need | Verdict |
+|---|---|---|
+| Connections, from a cold start | A client's first operations open about 55 each, so 146,000 per second. At 2.3 ms that is 336 cores | **Four times the clients' cores.** A real lab needs 0.13 CPU-seconds, and a server 240 handshakes per second |
+| Connections, over a ramp of 300 s from a tenth of the rate | At most 16,000 per second, or 37 cores | Fits. `coset bench --ramp` |
+| Connections, with `place_by_directory` and one directory per client | 65 to 85 per client in all, or 17 to 22 s of 80 cores | A backlog at the start, then fits |
+| Voters' syncs | About 60 per second at any rate, because each covers all that wait | No limit on the rate. They add 25 to 45 ms to a lookup |
+| Lookups that miss the cache | 2,060 per follower and second, so 96% must hit | Only with the preloaded tables above. 20 million files were not run on modelled disks |
+| Leader | 346 commits per second, and a handshake per writer | 1% of its measured rate |
+
+A profile of 150 new clients has no large avoidable item. Key exchange is 20%, the two signatures of the server 12%, the garbage collector 13% and system calls 13%.
+`crypto/tls` cannot reuse a key share, or resume without a key exchange.
+
+| Option | Verdict |
+|---|---|
+| A relay in each group, with end-to-end encryption | Rejected: the secrecy bound counts ciphers as broken |
+| Datagrams with one signature for all servers | Rejected on paper: a handshake of our own, which still needs a key agreement per server and loses forward secrecy |
+| Session keys from a voter | Rejected: one lying voter could then read every share |
+| Delayed acknowledgements from the first packet, and the last flight of each side in one write with its first message | Built. A connection with one call took 10.7 and 11.1 packets, against 14.0 and 16.5, on loopback at a load average of 650. The least is 8. The CPU time through a tunnel was not measured |
+| The timeout of a dial restarts when its first flight has left | Built, and not measured. A starved client otherwise discards handshakes that it has paid for |
+| One placement per directory | Built as the setting `place_by_directory`, for all sizes. It stays off, for the reasons above |
+
+### Latency with open connections
+
+`go run ./test/benchmark/virtual -run TestSmallFiles -duration 3s`: 75 modelled disks, zones 20 ms apart, 20 labs, 266 operations/s. The second phase of one run each.
+
+| Version | Read p50; p99 in ms | Write | Voters: busy; syncs/s |
+|---|---|---|---|
+| 790e806, whose audit records are not synced | 42; 42 | 114; 153 | 78%; 49 |
+| With synced audit records | 82; 117 | 156; 200 | 97%; 56 |
+| A first read fetches from the nearest voter's answer | 65; 101 | 156; 203 | 97%; 56 |
+
+So the durable audit log still costs a first read 23 ms, and a write 42 ms. Here every voter also stores a share of every write, which is eight times Tinmoor's part.
+A client now also dials the placement of the key at once if its nearest voter is slow, as on a hard disk.
+
+The rest is the alternation of the spool and Raft's log on one disk: each sync waits for one of the other. With the spool's frames in Raft's write-ahead log, one sync would serve both,
+and a lookup would wait about 20 ms instead of 40 (computed). That was not built. The records would end with the database, which a removal, a fence or a restore discards, and a stall of Pebble's writes would stop lookups.

@@ -69,3 +69,9 @@ Nearness is now judged by the transit time, which excludes the sync, or by the c
 The CPU time of a 4 KB read has not returned to that of 0.4.0. With 200 objects, 256 readers and a load average near 200, one run each, it was 3.2 ms in 0.4.0, 3.8 in 0.5.0 and 3.7 now, of which
 the voters took 1.0, 1.5 and 1.3. In a voter's profile the records and their copies are now 5%, the key's history 4%, and the rest of the lookup 22%. A cache of the answers since the last applied entry
 could remove most of the last two for popular keys. It was not built.
+
+### Repetitions stay unsynced
+
+The question was reopened with the fetch from the nearest voter's answer, which hides part of a first read's sync. It hides nothing of a repetition's: that fetch already runs beside the lookup.
+On modelled disks, reads that were mostly repetitions took 27 ms at the median, and first reads 55 ms, both at 84 per second (`TestOverload` with 2 and with 100 labs). No record is durable before some disk has synced,
+so the promise would double the latency of ranges. A client could repeat records that it has not seen committed, but it may lose power too. The limit stays in the known issues.

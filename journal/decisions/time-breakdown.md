@@ -64,7 +64,7 @@ placements of their own, none had filled. At 2 million files the spread vanishes
 | Transfers take about 2.5 times their limit until the 90% | Neither cores nor disks are half busy. A part waits for its extent's sync and catalog entry, and a reader has too little in flight for this network |
 | A server's rebuild runs at 14 MB/s | Seeks fell from 134 to 13 per second and disk, so the disks are no longer the limit. Steps wait in the throttle, which is unchanged. It limits both the links and the CPU time, and here 15 servers share 6 cores with the tunnel; which of the two applied was not recorded. Virtual time without those limits gives [136 MB/s](repair-order.md) |
 | The voters' disks are saturated at 266 operations/s | Each first read and each write syncs on the voters. Group commit absorbs more load, but every request waits for a busy disk |
-| A cold range costs 61 seeks | A gateway without the file's key fetches a key block from 54 servers. The fleet's disks saturate at 1,450 such ranges per second |
+| A cold range costs 61 seeks | Every row spans 54 shares, so that many are the code's floor, and spares add 3. The key blocks were blamed at first, but servers cache them. The fleet's disks saturate at 1,450 such ranges per second |
 | 9,000 clients starting within 10 s | At the measured 2.3 ms per connection, their handshakes alone need 16 s of the clients' 80 cores |
 
 ## With the new throttle, one memory budget and admission

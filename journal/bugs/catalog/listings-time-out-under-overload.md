@@ -28,3 +28,5 @@ With all fixes, on the whole machine at load averages of 100 to 260, seeds 17 an
 **Rejected.** Doubling the hedge delay within a call would cost 4.6 s when five voters freeze. A mean latency would let one slow voter raise it.
 
 **Left.** The original 3 minutes did not recur, so these causes are shown for timeouts of two visits only. A restart of all voters still ends the pause, and a leader whose disk or apply loop stalls for an election timeout ignores it.
+
+A client now [limits its catalog requests](../../decisions/client-admission.md) by their latency, and the gateway refuses excess listings. That does not cover this case: the lister has one request, and other processes take the cores.
