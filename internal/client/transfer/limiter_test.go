@@ -23,6 +23,11 @@ func acquireSlots(t *testing.T, limiter *Limiter, count int) (slots []Slot) {
 	return slots
 }
 
+func countOperations(limiter *Limiter) int {
+	operationCount, _ := limiter.getBacklog()
+	return operationCount
+}
+
 func TestLimiterQueuesRefusesAndExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limiter := NewLimiter("reads", maxSlotCount, slotLease/3)
@@ -34,10 +39,10 @@ func TestLimiterQueuesRefusesAndExpires(t *testing.T) {
 		acquireSlots(t, limiter, 1)
 
 		time.Sleep(2 * slotLease)
-		require.Zero(t, limiter.operationCount, "every lease has expired")
+		require.Zero(t, countOperations(limiter), "every lease has expired")
 		acquireSlots(t, limiter, 1)
 		slots[1].Release(false)
-		require.Equal(t, 1, limiter.operationCount, "a release after the lease frees no other slot")
+		require.Equal(t, 1, countOperations(limiter), "a release after the lease frees no other slot")
 	})
 }
 
@@ -72,7 +77,7 @@ func TestLimiterNeedsRefusalAndDelayedMajority(t *testing.T) {
 		require.NoError(t, limiter.checkCapacity())
 		time.Sleep(overloadExpiry + time.Millisecond)
 		require.False(t, limiter.IsLimited())
-		require.Zero(t, limiter.operationCount)
+		require.Zero(t, countOperations(limiter))
 	})
 }
 
