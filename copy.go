@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/client/manifest"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -49,6 +50,9 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 	}
 	if err != nil {
 		return ObjectInfo{}, err
+	}
+	if from.Lock.IsWithdrawn {
+		return ObjectInfo{}, objectlock.NewWithdrawnCopyError(from.Key)
 	}
 	info, err := c.shareSegments(ctx, source, bucket, key, options)
 	if !errors.Is(err, ErrNotShareable) || options.ShareOnly {

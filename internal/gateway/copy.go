@@ -77,9 +77,9 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 	} else if err != nil {
 		return nil, err
 	}
-	if err := r.checkNotWithdrawn(source.GetInfo()); err != nil {
+	if source.GetInfo().Lock.IsWithdrawn {
 		_ = source.Close()
-		return nil, err
+		return nil, s3error.AccessDenied.Errorf("The source was purged, and only its lock keeps this version. A copy would make it readable again.")
 	}
 	if source.GetInfo().Versioned {
 		r.setHeader("x-amz-copy-source-version-id", s3id.FormatVersionID(source.GetInfo()))

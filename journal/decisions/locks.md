@@ -3,7 +3,7 @@
 ## Problem
 
 In a versioned write-once bucket, an administrator purged a clinical file and stored other bytes under its key. [The design](access.md#locks) and [its review](../reviews/access-design.md#the-other-parts) give the rules.
-This entry says what was built, and [the catalog's README](../../internal/catalog/README.md#locks) how it works. One model wrote the code and its tests; nobody else has tried to defeat a lock.
+This entry says what was built, and [the catalog's README](../../internal/catalog/README.md#locks) how it works. One model wrote the code and its tests.
 
 ## Rules
 
@@ -19,6 +19,8 @@ This entry says what was built, and [the catalog's README](../../internal/catalo
 | | **It stays current, and clients omit it from listings** | Chosen. At first they listed it, so one withdrawn patient would have ended every `get -r` of a cohort |
 | Who hides it | The head's holders too | A reader that has the manifest needs no head, and any other needs a lookup |
 | | **The catalog** | Chosen |
+
+At first an administrator could copy a withdrawn version. Another model's test showed that `mv -r` then made it readable under the new name without a word, so every copy is refused.
 
 A client of 790e806 takes an unknown outcome of a delete for a success, and any response to a purge for a complete one. So a locked delete has the old outcome "denied", and such a client's purge gets an error after it has taken effect.
 

@@ -95,6 +95,11 @@ func NewLockedError(operation, key string, id [16]byte, lock Lock) error {
 	return errcode.New(errcode.Locked, "version %x of key %q is locked (%s), which forbids %s", id, key, lock, operation)
 }
 
+// NewWithdrawnCopyError returns errcode.ErrLocked for a copy or a move of a withdrawn version of key.
+func NewWithdrawnCopyError(key string) error {
+	return errcode.New(errcode.Locked, "key %q was purged, and only its lock keeps this version; a copy or a move would make it readable again", key)
+}
+
 // Change replaces the parts of a Lock for which it has a pointer.
 type Change struct {
 	Retention    *Retention `cbor:"1,keyasint,omitempty"`

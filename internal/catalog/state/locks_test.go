@@ -148,6 +148,15 @@ func TestPurgeWithdrawsLockedVersionsUntilTheirLocksEnd(t *testing.T) {
 	require.Zero(t, h.countRecords(schema.TableHistory)+h.countRecords(schema.TableLockEnd))
 }
 
+func TestWithdrawnVersionCannotBeCopied(t *testing.T) {
+	h := newLockHarness(t)
+	h.commitKey("key", 1)
+	h.lockKey("key", lockTestDay)
+	move := h.makeCopy("key", "new", true)
+	h.purgeLockedKey("key")
+	h.requireCode(errcode.Locked, move)
+}
+
 func TestExpirySkipsLockedVersionsAndTheirDeleteMarkers(t *testing.T) {
 	h := newLockHarness(t)
 	h.keepVersionsFor(time.Hour)

@@ -48,7 +48,8 @@ func TestLockedVersionOutlastsItsPurge(t *testing.T) {
 		runCommand(0, "get -r genomes "+directory+lab)
 		require.Equal(t, map[string]string{"sibling": "other"}, clitest.ReadTree(t, directory))
 		require.Contains(t, runCommand(0, "ls --versions --json genomes"), `"withdrawn"`)
-		runCommand(base.ExitPermission, "cp genomes/patient genomes/copy"+lab)
+		runCommand(base.ExitPermission, "cp genomes/patient genomes/copy")
+		runCommand(base.ExitPermission, "mv genomes/patient genomes/copy")
 		require.Equal(t, "clinical", runCommand(0, "get genomes/patient -"))
 
 		runCommand(0, "legal-hold off genomes/patient")

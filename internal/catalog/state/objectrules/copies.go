@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -41,8 +42,8 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	if err := t.checkSourceTags(from.Key, original, request.Condition); err != nil && from.IsMoved {
 		return nil, err
 	}
-	if original.Lock.IsWithdrawn && !t.Request.IsBucketAdministrator {
-		return nil, catalog.NewWithdrawnError(bucket.Name, from.Key)
+	if original.Lock.IsWithdrawn {
+		return nil, objectlock.NewWithdrawnCopyError(from.Key)
 	}
 	sources := slices.Collect(t.ScanListedSegments(original.PartList))
 	if original.PartList == 0 {
