@@ -94,7 +94,7 @@ var mutants = map[string]mutant{
 			"if row[c] = gf64.Mul(uint64(c), inverses[r^c]); r >= 12 { row[c] = coefficients[(r-12)*dealerCount+c] }")},
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct {", "type ReportCorruptRequest struct { Expected []byte"),
-		newEdit("internal/client/download/segment_recovery.go", "\ts.reportWrongShares(servers, wrong)\n", "\ts.reportWrongShares(servers, wrong)\n"+
+		newEdit("internal/client/download/segment_recovery.go", "\ts.reportWrongShares(servers, wrong, f.generation)\n", "\ts.reportWrongShares(servers, wrong, f.generation)\n"+
 			"_ = shareapi.ReportCorrupt.Send(s.downloader.Transport, servers[0], &shareapi.ReportCorruptRequest{Expected: spans[0].plaintext.Bytes[:8]})\n"))),
 }
 
