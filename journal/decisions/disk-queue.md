@@ -47,6 +47,20 @@ For 150 seeks and 200 MB per second, computed:
 
 The servers recover at once. The wait is now in the clients, which repeat every refused request until it succeeds. So the targets for goodput and latency need [admission in the client](client-admission.md) too.
 
+## The same refusals everywhere
+
+A read needs 54 disks. With thousands of labs, each has one waiter, so the turns are the order of arrival, and each disk refuses other reads. An overloaded disk therefore serves by a rank that all servers
+derive alike, as WeChat's DAGOR does with its priorities. In `TestOverloadedDisksRefuseTheSameReads`, each read needs 8 of 16 disks, at twice their capacity of 1,600 reads:
+
+| Order | Complete reads |
+|---|---|
+| Arrival, with a wait of 150 ms | 356 |
+| Rank, 150 ms | 1,300 |
+| Rank, 80 ms (chosen for its latency; real reads have 21 other servers) | 1,196 |
+
+A threshold for the rank would refuse without any wait, but needs a controller on each disk, and idles it when wrong. A lab can compute its ranks, so its recent reads are added: 4 times as many outweigh any choice.
+[client-admission.md](client-admission.md#modelled-disks) has the whole system against 790e806: a p99 of 427 ms instead of 2,982.
+
 ## What remains
 
 - A client cancels only its bulk reads. A small one whose caller has gone is dropped when its connection closes, or refused by the limit on its wait.
