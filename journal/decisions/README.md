@@ -60,6 +60,7 @@
 - [Renewal as built](renewal.md)
 - [The shape of a repair job](repair-jobs.md)
 - [Repair in lanes](repair-lanes.md)
+- [One memory budget, and what a rebuild's CPU time consists of](repair-memory.md)
 - [Repair in the order of the disks](repair-order.md)
 - [Pacing repair](repair-pacing.md)
 - [Planning a repair](repair-planning.md)

@@ -67,5 +67,5 @@ The other changes were not measured alone.
 - No figure has real cores. On 5 groups a local repair has no outside dealers and sends 70 bytes per byte, so it is bound by cores there.
 - Clearing a share's mark writes one page of its record. For stored parts that is a second pass over the target's logs, which would halve a long rebuild's 200 MB/s. The runs end before the kernel writes those pages.
 - Beside clients, no disk is saturated. We did not separate the start of the machine's window from the disk's pauses for clients.
-- A local repair needs every member, so the crash of one sends the round to a global repair until it returns. The cost of that was not measured.
+- A local repair needs every member, so the crash of one sends the round to a global repair until it returns. That [costs 14% of the rate](repair-memory.md#crashes).
 - The scrub's pass covers one placement at a time, so it still seeks for each stored part.

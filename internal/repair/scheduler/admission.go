@@ -11,10 +11,12 @@ import (
 	"github.com/tinmoor/coset/internal/repair/planner"
 )
 
-// The windows are fractions of repair.GetJobMemoryLimit. A target can be in one of each kind.
+// The windows are fractions of repair.GetJobMemoryLimit.
 const (
 	// exchangeFraction is for the jobs whose participants still exchange symbols, which take 3 to 10 times the bytes of the ranges.
 	exchangeFraction = 0.5
+	// streamFraction replaces it for the global jobs of one placement, whose busiest participant is a dealer, and which take more round trips.
+	streamFraction = 0.75
 	// rangeFraction is for the ranges of all running jobs of a rebuild, most of which may wait for the targets' group commit.
 	rangeFraction = 0.3
 	// checkFraction is for checks, whose members hold only their ranges.
@@ -85,11 +87,19 @@ func (s *Scheduler) getCrashLimitBytes(run *batchRun) (limitBytes int64) {
 	return limitBytes
 }
 
+// getWindow returns the window to which the run's jobs are charged with the memory of their busiest participant.
+func (s *Scheduler) getWindow(run *batchRun) *window {
+	if run.IsLocal() {
+		return s.exchangeWindow
+	}
+	return run.stream.window
+}
+
 // getJobBytes returns the bytes per share index of the run's next job.
 func (s *Scheduler) getJobBytes(run *batchRun) int64 {
 	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: run.Targets}))
 	if run.memoryPerByte > 0 {
-		jobBytes = min(jobBytes, max(minLimitedJobBytes, int64(float64(run.stream.window.capacity/minRunningJobCount)/run.memoryPerByte)))
+		jobBytes = min(jobBytes, max(minLimitedJobBytes, int64(float64(s.getWindow(run).capacity/minRunningJobCount)/run.memoryPerByte)))
 	}
 	if rate := s.getLimits().BytesPerSecond; rate > 0 {
 		jobBytes = min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(run.Targets)))))

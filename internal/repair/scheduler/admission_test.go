@@ -16,7 +16,7 @@ import (
 // Every job with several lanes fails its check. That halves the lanes, and so doubles the memory of a dealer.
 func TestJobsFitInTheMemoryLimitWithAnyLanes(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		const memoryLimit = 32 << 20
+		const memoryLimit = 22 << 20
 		recorder := &jobRecorder{server: getServer(0, 1)}
 		var laneCounts sync.Map
 		f := newFixture(t, 10, repairtest.Options{
@@ -47,7 +47,7 @@ func TestJobsFitInTheMemoryLimitWithAnyLanes(t *testing.T) {
 		require.Len(t, last.Collectors, 1)
 		require.Less(t, last.DataBytes, first.DataBytes)
 		for _, job := range recorder.jobs {
-			require.LessOrEqual(t, repair.GetReservedBytes(f.Config, job), repair.GetJobMemoryLimit(memoryLimit)/2)
+			require.LessOrEqual(t, repair.GetReservedBytes(f.Config, job), repair.GetJobMemoryLimit(memoryLimit)/4*3)
 		}
 	})
 }

@@ -138,7 +138,7 @@ func (s *Scheduler) runAttempts(run *batchRun, ranges *repair.Ranges, job *repai
 				return err
 			}
 		}
-		if ranges.ByteCount > 2*minLimitedJobBytes && int64(repair.GetReservedBytes(s.options.Credentials.GetConfig(), job)) > run.stream.window.capacity {
+		if ranges.ByteCount > 2*minLimitedJobBytes && int64(repair.GetReservedBytes(s.options.Credentials.GetConfig(), job)) > s.getWindow(run).capacity {
 			return s.runInHalves(run, ranges, admitted, *state)
 		}
 		if err = s.runAttempt(ctx, job, admitted); err == nil || ctx.Err() != nil {

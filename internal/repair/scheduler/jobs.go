@@ -87,7 +87,7 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 		maps.DeleteFunc(s.streams, func(key streamKey, _ *stream) bool { return clusterMap.FindPlacement(key.placement) == nil })
 		key := streamKey{batch.Placement, batch.Kind}
 		if s.streams[key] == nil {
-			fraction := exchangeFraction
+			fraction := streamFraction
 			if batch.Kind == planner.Check {
 				fraction = checkFraction
 			}

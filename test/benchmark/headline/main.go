@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"slices"
@@ -25,6 +26,7 @@ import (
 type options struct {
 	executable, directory, outputDirectory string
 	groupCount, basePort, clientCount      int
+	lossCount                              int
 	dataset                                bench.Dataset
 	rate, readShare                        float64
 	gracePeriod, healthyDuration           time.Duration
@@ -45,6 +47,7 @@ func parseOptions() (*options, error) {
 	flag.IntVar(&o.groupCount, "groups", 40, "number of groups")
 	flag.IntVar(&o.basePort, "base-port", 0, "port of the first server (default: free ports)")
 	flag.IntVar(&o.clientCount, "clients", 1, "number of independent clients")
+	flag.IntVar(&o.lossCount, "losses", 1, "repetitions of each loss on one cluster; later ones find buffers and connections, as most of a long rebuild does")
 	flag.IntVar(&o.dataset.ObjectCount, "files", 50_000, "number of files")
 	flag.Var(&minSize, "min-size", "smallest file")
 	flag.Var(&maxSize, "max-size", "largest file")
@@ -145,7 +148,7 @@ func runOnNewCluster(ctx context.Context, options options, name string, writeRep
 	if options.disks.hasDefaultCache && scenarios[name].isIdle {
 		options.disks.parameters.CacheBytes = idleCacheBytes
 	}
-	testbed := &testbed{options: &options}
+	testbed := &testbed{options: &options, lossSeed: rand.Uint64()}
 	defer func() { err = errors.Join(err, testbed.close()) }()
 	if testbed.hasLabs = name == labScenario; testbed.hasLabs {
 		return testbed.runLabScenario(ctx)
@@ -160,10 +163,15 @@ func runOnNewCluster(ctx context.Context, options options, name string, writeRep
 	if err := testbed.populateCluster(ctx); err != nil {
 		return err
 	}
-	report, err := testbed.runScenario(ctx, name)
-	if err != nil {
-		return err
+	for range max(1, options.lossCount) {
+		report, err := testbed.runScenario(ctx, name)
+		if err != nil {
+			return err
+		}
+		log.Print(report.formatSummary())
+		if err := errors.Join(report.failure, writeReport(report)); err != nil {
+			return err
+		}
 	}
-	log.Print(report.formatSummary())
-	return errors.Join(report.failure, writeReport(report))
+	return nil
 }

@@ -230,7 +230,8 @@ func (t *trial) measureLoss(ctx context.Context, report *report) error {
 
 // selectServersToFail picks the servers from groups that share a placement with the lost group.
 func (t *trial) selectServersToFail(status *catalog.Status) {
-	placement := status.Map.Placements[rand.N(len(status.Map.Placements))]
+	random := rand.New(rand.NewPCG(t.lossSeed, 0))
+	placement := status.Map.Placements[random.IntN(len(status.Map.Placements))]
 	groups := slices.DeleteFunc(slices.Clone(placement.Groups), func(group topology.GroupID) bool { return group == status.Leader.Group })
 	t.group = groups[0]
 	if t.losesLeader {
@@ -241,7 +242,7 @@ func (t *trial) selectServersToFail(status *catalog.Status) {
 	}
 	t.isInPlace = t.isInPlace || len(t.config.ListZoneGroups(t.config.FindGroup(t.group).Zone)) == 1
 	for _, group := range groups[1:][:t.serverCount] {
-		t.servers = append(t.servers, topology.ServerID{Group: group, Slot: uint8(rand.N(t.config.Shape.GroupSize))})
+		t.servers = append(t.servers, topology.ServerID{Group: group, Slot: uint8(random.IntN(t.config.Shape.GroupSize))})
 	}
 }
 

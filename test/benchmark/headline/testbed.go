@@ -40,6 +40,8 @@ type testbed struct {
 	network *network
 	// hasLabs puts labs behind the links, in place of the zones.
 	hasLabs bool
+	// lossSeed selects the lost servers, so that each repetition loses the same ones.
+	lossSeed uint64
 	// closers run in reverse order.
 	closers []func() error
 }
