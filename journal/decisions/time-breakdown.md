@@ -57,7 +57,7 @@ so the kernel killed about 25 servers, far more than any promise covers. The fir
 **Whole files fill groups unevenly.** With one placement per file and 200 files, the groups held 4.6 to 12 GB, and 8 of them reached their reserve. That started moves, which ran beside the later phases. With parts on
 placements of their own, none had filled. At 2 million files the spread vanishes, but a small cluster sees it.
 
-## What stands in the way
+### What stood in the way then
 
 | Gap | Measurement |
 |---|---|
@@ -71,3 +71,30 @@ placements of their own, none had filled. At 2 million files the spread vanishes
 
 Three questions need the full size again. Does a group plus 2 rebuild, now that a server stays within one memory limit? What limits a server's rebuild without the old throttle? And do 9,000 clients reach 2,660
 operations/s from a cold start, if their machines have the [300 cores that the handshakes need](many-clients.md)? One machine's 32 cores can answer none of them.
+
+The code is that of 9692012. Each group had 8 cores, and the 20 gateways 4 each as before. Then 45 machines of 8 cores ran the 9,000 clients, with the lost group still down. The median machine lost 4 to 14% of its time to
+the hypervisor, and the worst 64%. It is one run.
+
+| Phase | Time; limit | Half; 90%; last | Requests: p50; p99 | Until the 90%: computing; disks; sending, per median machine | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| Write 203 GB | 137 s; 28 s | Clients: 85; 109; 137 s | A file: 12; 83 s | Clients 30%, servers 16%; 12%, voters 60%; 1.4 Gbit/s | 16 of a gateway's 20 parts wait for their extent's acknowledgement | Not shown. Three servers' machines had 31 to 58% stolen, and every file needs 5 of the 40 |
+| Read them | 100 s; 19 s | Clients: 61; 82; 100 s | A file: 9; 48 s | 33%, 11%; 6%; 0.7 Gbit/s | 11 fetches per gateway wait, with 0.04 reads per server on disk: the network | A slower machine, with 64% stolen |
+| 300 cold ranges/s | | | 50; 216 ms, against 47 | 10%, 7%; 21%, voters up to 67% | Disks | |
+| Rebuild a server, 403 MB | 24 s; 4 s | Disks: 21; 22; 22 s | | Its machine 36%; its disk 24%; the dealers' machines 0.3 Gbit/s | 140 senders wait in the pacer, and none in the throttle | No tail |
+| Lose a group plus 2, beside the ranges for 45 s | 96 s; 10 s | Disks: 91; 93; 93 s | 48; 173 ms; none of 13,403 failed | Servers 13%; 12%; 0.15 Gbit/s | Per server, 5 steps wait in the throttle and 4 for a message | More work: the two local repairs had 0.5 GB each |
+| 9,000 new clients at 2,660/s | **Collapse** | No machine had finished a run of 70 s after 150 s | Not recorded | Clients 43%, servers 42%, voters' machines 71%; 50% | **77,000 goroutines of the voters wait in the consensus layer**, and 7,600 in the read log | The leader handed over once, with a disk delay of 0.6 s |
+| The same at 266/s, 10 s later | | | In the first 10 s: read 7.9; 14 s. After 30 s: read 141; 393 ms, write 306; 508 ms. None failed | 15%, 20%; 15%, **voters 96%** | The read log's sync. Repair of the collapse's partial writes ran beside it | The catalog's backlog from the collapse, probably |
+
+The answers: the group plus 2 rebuilds, with a read p99 of 0.8 times healthy. The median server peaked at 0.52 GB, and the largest at 1.45 GB. A server's rebuild rose from 14 to 22 MB/s. And more cores do
+not give 2,660 operations/s.
+
+**Transfers were slower than in the previous run**, which had less stolen time. A regression is not excluded, because the two were not alternated.
+
+## What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| Transfers take 4 times their limit | No resource is over a third busy but the voters' disks. An upload advances at the pace of the slowest of its 5 machines, which extents made fixed for a whole file |
+| A server's rebuild runs at 22 MB/s | Senders wait in the pacer, and the tunnel carried 5.7 GB, mostly the lanes' symbols from other machines. Cores and disks are a third busy |
+| A group's rebuild runs at about 70 MB/s in all | Steps wait in the throttle while links carry 0.15 Gbit/s per machine. The tunnel's delay varies with stolen time, which the controller may take for a queue; the metric of the limit was not recorded |
+| 2,660 operations/s from a cold start | The earlier guess, the clients' cores, was incomplete: with 360 they are 43% busy. Requests pile up on the voters without a bound, and are not refused. Which requests they are was not recorded |

@@ -286,3 +286,47 @@ Decoding past [wrong shares](../../docs/code.md#wrong-shares), from all 75 at k 
 | 10 at random | 20 of 20 trials | 17 ms |
 | 12 at random | 18 of 20 | 0.4 s |
 | 14 at random | 0 of 20; the read is refused | 1.2 s |
+
+## Rebuilds on one machine, with the throttle of 0.4.0
+
+From `make bench-links` and `make bench-headline`.
+
+| On loopback, 32 vCPUs; 3 runs | Healthy p99 | Ratio | Rebuild | CPU-seconds |
+|---|---|---|---|---|
+| 600 servers; 50,000 files of 1 to 40 KB at 266 files/s, 87% reads | 5.6 to 5.8 ms | 1.35 to 1.62 | 58 to 60 MB in 18 s, and 26 to 28 s after the loss | 140 to 157 |
+
+| Mbit/s | Readers | Healthy p99 | Ratio | Utilization | Rebuilt MB/s |
+|---|---|---|---|---|---|
+| 100 | 10% | 95 ms | 1.33 | 80% | 3.3 |
+| 100 | 30% | 111 ms | 1.80 | 65% | 2.1 |
+| 300; 3 runs | 10% | 34 ms | 1.26 to 1.29 | 78 to 81% | 9.9 to 10.3 |
+| 300 | 30% | 40 ms | 1.99 | 67% | 6.9 |
+| 300, with BBR and a queue of 10 ms | 30% | 100 ms | 1.72 | 66% | 6.4 |
+| 300 | None | | | 85% | 12.1 |
+| 1,000 | 10% | 14 ms | 1.19 | 83% | 35 |
+| 1,000 | 30% | 15 ms | 2.16 | 73% | 23 |
+
+Unless a row says otherwise, it is one run with CUBIC and a queue of 100 ms, at raised priority on 32 vCPUs that had other work. On 8 vCPUs, the ratio at 300 Mbit/s and 30% is 2.0 to 3.4.
+At 30%, [the second release](earlier-figures.md#limited-links) delayed reads less.
+
+### Rebuild times at full size
+
+This is arithmetic, not a measurement. The rates of groups and links are those of 0.4.0, which sent more bytes than [repair does now](../../docs/repair.md).
+
+| Rebuild | Scaled from | Time |
+|---|---|---|
+| A group of 90 TB | 122 MB/s after the grace period, on the 150 machines with 2 cores | 8.5 days |
+| A server of 6 TB: without clients; with 30% of its group's disks in use | [136 and 81 MB/s](../decisions/repair-order.md#measurements) on modelled disks, in virtual time, with unlimited cores | 12; 21 hours |
+| The same without clients, if its whole group shares 6 cores | [14 MB/s](../decisions/time-breakdown.md), one run on 40 machines | 5 days |
+
+Where links are the limit, repair rebuilds about 40 MB/s per Gbit/s without clients, 35 with readers at 10% and 23 at 30%. No link above 1 Gbit/s was measured.
+For a group of 50 TB those rates give the times below; multiply them by 1.8 for 90 TB.
+
+| Each data center's link | Without clients | Readers use 10% | Readers use 30% |
+|---|---|---|---|
+| 10 Gbit/s | 35 hours | 40 hours | 60 hours |
+| 40 Gbit/s | 8.7 hours | 9.9 hours | 15 hours |
+| 100 Gbit/s | 3.5 hours | 4.0 hours | 6.0 hours |
+
+At 100 Gbit/s that takes 0.6 cores on each of 585 servers. Each job must then end within 0.4 s, because the default `memory_limit` lets each of the 8 placements
+have 190 MB in progress. Raise the limit if the links stay idle.
