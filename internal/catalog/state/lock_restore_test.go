@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,5 +126,72 @@ func TestRestoredVersionTakesItsSourcesFromTheUnfinishedUpload(t *testing.T) {
 		h.purgeLockedKey(lockedKey)
 		h.advanceTimes(9 * lockTestDay)
 		h.requireNoSegments()
+	}
+}
+
+// restoreAbandonedBackup runs change, restores the state from before it, runs lock, and restores the state from after change.
+func (h *harness) restoreAbandonedBackup(change, lock func()) {
+	earlierBackup, copied := h.log, copiedLockLog{}
+	change()
+	laterBackup := h.log
+	h.restoreLog(earlierBackup)
+	h.mergeLocks(copied)
+	h.releaseLostShares()
+	lock()
+	h.copyLockLog(copied)
+	h.restoreLog(laterBackup)
+	h.mergeLocks(copied)
+	h.releaseLostShares()
+}
+
+// requireLockedVersion checks that the version of key keeps its segments for period, and that a purge then leaves none.
+func (h *harness) requireLockedVersion(key string, id catalog.Tag, period time.Duration) {
+	h.advanceTimes(period / 2)
+	object := h.findVersionRecord(key, id)
+	require.NotNil(h, object)
+	require.NotNil(h, h.FindSegment(object.Head))
+	for _, source := range slices.Collect(h.ScanListedSegments(object.PartList)) {
+		require.NotNil(h, h.FindSegment(source))
+	}
+	require.Len(h, h.purgeLockedKey(key).Locked, 1)
+	h.advanceTimes(period)
+	h.requireNoSegments()
+}
+
+func TestRestoreKeepsALockedVersionThatTheBackupHasRetired(t *testing.T) {
+	for kind := range 3 {
+		h := newLockHarness(t)
+		h.commitKind("key", kind)
+		id := catalog.GetTag(h.FindObject(testBucket, "key").Head)
+		h.restoreAbandonedBackup(func() { h.requireCode(errcode.OK, makeVersionDelete("key", id)) }, func() { h.lockKey("key", 9*lockTestDay) })
+		h.requireLockedVersion("key", id, 9*lockTestDay)
+	}
+}
+
+func TestRestoreKeepsALockedVersionWhoseUploadTheBackupHasEnded(t *testing.T) {
+	for _, isAborted := range []bool{true, false} {
+		h := newLockHarness(t)
+		upload := h.createUpload("key")
+		extent := h.newExtent(upload)
+		part := extent.appendPart(1, 10)
+		h.requireCode(errcode.OK, extent.makeExtension(part))
+		completeUpload := func() catalog.Tag {
+			return h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &part})).Version.ID
+		}
+		var lockedID, otherID catalog.Tag
+		h.restoreAbandonedBackup(func() {
+			if isAborted {
+				h.requireCode(errcode.OK, catalog.Mutation{AbortUpload: &upload})
+			} else {
+				otherID = completeUpload()
+			}
+		}, func() {
+			lockedID = completeUpload()
+			h.lockKey("key", 9*lockTestDay)
+		})
+		if !isAborted {
+			require.Equal(t, catalog.DeleteSucceeded, h.requireCode(errcode.OK, makeVersionDelete("key", otherID)).Deletes[0])
+		}
+		h.requireLockedVersion("key", lockedID, 9*lockTestDay)
 	}
 }

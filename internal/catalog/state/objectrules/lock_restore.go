@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
@@ -39,14 +40,16 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 	}
 }
 
-// mergeVersion leaves a missing version lost if its lock has ended, or if the backup is from after its destruction and about to erase it.
+// mergeVersion leaves a missing version lost if its lock has ended, or if the backup has begun to erase it. The backup can have retired
+// a locked version if it is from a history that an earlier restore has abandoned.
 func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
 	id, lock := catalog.GetTag(record.Object.Head), record.Object.Lock
-	isRetired := slices.ContainsFunc([]byte{schema.TableRetired, schema.TablePurged}, func(table byte) bool {
-		return t.HasKeyWithPrefix(schema.MakeRetirementKey(table, bucket.Name, record.Key, record.Object.Head))
-	})
-	if t.findVersionEntry(bucket.Name, record.Key, &id) == nil && lock.IsActive(t.ConfirmedTime) && !isRetired {
-		t.insertVersion(bucket, record)
+	retired, retiredKey := new(schema.RetiredRecord), schema.MakeRetirementKey(schema.TableRetired, bucket.Name, record.Key, record.Object.Head)
+	isErased := t.LoadRecord(retiredKey, retired) && t.FindSegment(record.Object.Head) == nil ||
+		t.HasKeyWithPrefix(schema.MakeRetirementKey(schema.TablePurged, bucket.Name, record.Key, record.Object.Head))
+	if t.findVersionEntry(bucket.Name, record.Key, &id) == nil && lock.IsActive(t.ConfirmedTime) && !isErased {
+		t.DeleteRecord(retiredKey)
+		t.insertVersion(bucket, record, retired.PartList)
 	}
 	entry := t.findVersionEntry(bucket.Name, record.Key, &id)
 	if entry == nil {
@@ -64,8 +67,18 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 	t.AppendAudit(catalog.AuditSetLock, bucket.Name, record.Key, fmt.Sprintf("%x %s, restored", id, lock))
 }
 
-// insertVersion adds a version that was written after the backup, without its tags and its lock. It is current unless the current one is newer.
-func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
+// isReinserted reports whether due would erase a version that mergeVersion has inserted since its retirement.
+func (t *Rules) isReinserted(due *schema.Task) bool {
+	if !t.Cluster.WasRestored || !t.HasFormat5() || due.Key == "" {
+		return false
+	}
+	entry := t.findVersionEntry(due.Bucket, due.Key, new(catalog.GetTag(due.Segment)))
+	return entry != nil && entry.Object.Head == due.Segment
+}
+
+// insertVersion adds a version that the backup lacks, without its tags and its lock. It is current unless the current one is newer.
+// partList is 0 unless the backup has retired the version with that list.
+func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord, partList uint64) {
 	logged, key := record.Object, record.Key
 	object := schema.NewObjectRecord(&record.Segments[0].Record)
 	object.Size, object.ModifiedAt, object.PartCount, object.Charges = logged.Size, logged.ModifiedAt, logged.PartCount, logged.Charges
@@ -73,7 +86,7 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	for _, loggedSegment := range record.Segments {
 		t.RestoreSegment(&loggedSegment.Record, loggedSegment.ShareLength)
 	}
-	t.insertSources(bucket, record, object)
+	t.insertSources(bucket, record, object, partList)
 	keepVersion := func(kept *schema.ObjectRecord, replacedAt catalog.Timestamp) {
 		t.storeHistoryEntry(bucket, &schema.HistoryRecord{Key: key, Object: kept, Sequence: t.AllocateSequence(), KeptAt: t.Counters.Clock, ReplacedAt: replacedAt})
 	}
@@ -92,12 +105,14 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 
 // insertSources gives object its part list. The restored state may have the sources already: in the upload that produced them, or in
 // another version that shares them.
-func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object *schema.ObjectRecord) {
+func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object *schema.ObjectRecord, partList uint64) {
 	head, sources := &record.Segments[0].Record, record.Segments[1:]
 	lastSource := record.Segments[len(sources)].Record.Descriptor.ComputeID()
+	if !head.Descriptor.IsCopy && len(sources) > 0 && len(t.ListReferences(lastSource)) == 0 {
+		t.referenceOtherCompletion(bucket, record.Key, sources, lastSource)
+	}
 	references := t.ListReferences(lastSource)
 	var original *schema.HistoryRecord
-	var partList uint64
 	if len(references) > 0 {
 		partList = references[0].PartList
 	} else if head.Descriptor.IsCopy {
@@ -132,13 +147,35 @@ func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRe
 	}
 }
 
-// insertPartList returns a new list of sources. It ends their upload to key if the backup has that unfinished, whose abort would erase them.
+// referenceOtherCompletion adds a reference for the version of key, if any, with which an abandoned history has completed the same upload.
+func (t *Rules) referenceOtherCompletion(bucket *schema.BucketRecord, key string, sources []schema.LoggedSegment, lastSource segment.ID) {
+	isSame := func(id segment.ID, source schema.LoggedSegment) bool {
+		return id == source.Record.Descriptor.ComputeID()
+	}
+	for entry := range t.ScanEntriesAbove(bucket.Name, key, 0) {
+		if other := entry.Object; other != nil && other.PartList != 0 && t.FindLastSource(other.Head, other.PartList) == lastSource &&
+			slices.EqualFunc(slices.Collect(t.ScanListedSegments(other.PartList)), sources, isSame) {
+			t.StoreRecord(schema.MakeReferenceKey(lastSource, other.Head), &schema.ReferenceRecord{Key: key, PartList: other.PartList, IsOriginal: true})
+			return
+		}
+	}
+}
+
+// insertPartList returns a new list of sources. It takes them from their upload to key, which the backup may have unfinished or retired.
 func (t *Rules) insertPartList(bucket *schema.BucketRecord, key string, sources []schema.LoggedSegment) uint64 {
 	partList, isSource := t.AllocateSequence(), map[segment.ID]bool{}
 	for _, source := range sources {
 		id := source.Record.Descriptor.ComputeID()
 		isSource[id] = true
 		t.StoreRecord(schema.MakeKey(schema.TablePart, partList, source.ListNumber), &schema.PartRecord{ID: id})
+	}
+	prefix := schema.MakeNamePrefix(schema.TableRetired, bucket.Name, key)
+	for _, retired := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		for partKey, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, retired.PartList, 0) {
+			if isSource[part.ID] {
+				t.DeleteRecord(partKey)
+			}
+		}
 	}
 	if _, upload, err := t.GetUploadOrStream(&catalog.UploadReference{Bucket: bucket.Name, Key: key, ID: sources[0].Record.Upload}); err == nil {
 		if t.emptyPartList(upload, isSource); upload.Stream != nil {

@@ -43,6 +43,9 @@ func (t *Rules) ExtendRetention(head segment.ID) error {
 // EndRetention unregisters the task's segments, or schedules it again for a reader. It returns what is left
 // of budget; if nothing is, the task is unfinished and runs again in the next tick.
 func (t *Rules) EndRetention(due *schema.Task, budget int) int {
+	if t.isReinserted(due) {
+		return budget
+	}
 	isPurged := due.Key != "" && t.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, due.Bucket, due.Key, due.Segment), new(schema.PurgedRecord))
 	markDead := func(id segment.ID) {
 		if isPurged {
