@@ -65,6 +65,8 @@ func (i *Issuer) issueBundle(peer identity.Peer, currentKey ed25519.PublicKey) (
 			return nil, err
 		}
 		publicKey = key.Public().(ed25519.PublicKey)
+	} else if err := i.checkPreviousIssuer(&peer); err != nil {
+		return nil, err
 	}
 	if spare := i.config.FindSpare(peer.Server); spare != nil && !spare.PublicKey.Equal(publicKey) {
 		return nil, errcode.New(errcode.Config, "the key of spare %s cannot change; revoke it, and add a spare with another number", peer.Name)

@@ -60,6 +60,8 @@ type Options struct {
 	Lifetime time.Duration
 	// MakesPermanent enrols or renews labs as ones whose access has no planned end.
 	MakesPermanent bool
+	// TrustsLimitedKeys certifies a lab's public key again although only another limited key has certified it.
+	TrustsLimitedKeys bool
 	// AllowSharedHosts accepts several share indexes on one host, for test clusters.
 	AllowSharedHosts bool
 

@@ -80,6 +80,16 @@ func (i *Issuer) checkScope(peer *identity.Peer) error {
 	return identity.CheckKeyScope(i.limited.entry, peer)
 }
 
+// checkPreviousIssuer refuses to certify the public key in the record of peer if another limited key has issued that record. The holder
+// of that limited key may have the lab's private key, and would exceed its scope or outlast its removal.
+func (i *Issuer) checkPreviousIssuer(peer *identity.Peer) error {
+	if !peer.HasLimitedIssuer() || i.options.TrustsLimitedKeys || i.limited != nil && peer.Issuer == i.limited.entry.GetIssuerName() {
+		return nil
+	}
+	return errcode.New(errcode.Precondition, "another limited key has certified the public key of %s, so its holder may have the private key; "+
+		"give the lab's signing request in --requests, or pass --trust-limited-keys", peer.Name)
+}
+
 // issueLimitedCertificate shortens the certificate to the key's expiry.
 func (i *Issuer) issueLimitedCertificate(peer identity.Peer, publicKey []byte) ([]byte, error) {
 	expiry := i.limited.entry.GetExpiry()

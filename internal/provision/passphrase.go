@@ -142,6 +142,8 @@ func (i *Issuer) choosePassphrase(directory, path string) (passphrase string, er
 		if passphrase, err = readPassphraseFile(path); errors.Is(err, fs.ErrNotExist) {
 			passphrase = generatedPrefix + rand.Text()
 			err = writeFiles(filepath.Dir(path), map[string][]byte{filepath.Base(path): []byte(passphrase + "\n")})
+		} else if err == nil && directory == i.directory && passphrase == i.passphrase {
+			err = errcode.New(errcode.Invalid, "%s has the present passphrase; run the command on a terminal, or name a new one in --new-passphrase-file", path)
 		}
 		i.storedPassphrasePath = path
 	}

@@ -99,7 +99,7 @@ func newSetGrantsCommand(flags *issuerFlags) *cobra.Command {
 	command.MarkFlagsOneRequired("grants", "add", "remove", "inventory")
 	command.MarkFlagsMutuallyExclusive("grants", "add", "inventory")
 	command.MarkFlagsMutuallyExclusive("grants", "remove", "inventory")
-	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage = "end the added grants after this long; the lab keeps its others"
+	flags.registerRecertificationFlags(command).Flags().Lookup("lifetime").Usage = "end the added grants after this long; the lab keeps its others"
 	return command
 }
 
@@ -155,7 +155,7 @@ func newRenewCommand(flags *issuerFlags) *cobra.Command {
 	command.Flags().BoolVar(&isAll, "all", false, "renew every server and lab, but extend no lab that is revoked, expired or temporary")
 	command.Flags().BoolVar(&flags.options.MakesPermanent, "permanent", false, "the named labs are no longer temporary, and later renewals extend them")
 	command.MarkFlagsMutuallyExclusive("all", "permanent")
-	flags.registerCertificateFlags(command).Flags().Lookup("lifetime").Usage += "; also extends the temporary labs that are named"
+	flags.registerRecertificationFlags(command).Flags().Lookup("lifetime").Usage += "; also extends the temporary labs that are named"
 	return command
 }
 

@@ -96,6 +96,12 @@ func (f *issuerFlags) registerCertificateFlags(command *cobra.Command) *cobra.Co
 	return command
 }
 
+// registerRecertificationFlags adds the flags of a command that certifies a recorded public key again.
+func (f *issuerFlags) registerRecertificationFlags(command *cobra.Command) *cobra.Command {
+	command.Flags().BoolVar(&f.options.TrustsLimitedKeys, "trust-limited-keys", false, "accept a lab's public key that another limited key has certified")
+	return f.registerCertificateFlags(command)
+}
+
 // registerServerFlags adds the flags of a command that adds servers.
 func (f *issuerFlags) registerServerFlags(command *cobra.Command) *cobra.Command {
 	command.Flags().BoolVar(&f.options.AllowSharedHosts, "allow-shared-hosts", false, "for tests: accept several share indexes on one host, which voids secrecy")

@@ -41,7 +41,8 @@ Each directory knows only its own changes. 'coset admin fetch-config' and 'coset
 	remove.Long = `End a limited key and all its certificates. Run 'coset cluster update-ca' first, so that its revocations stay.
 To discard those of a stolen key instead, apply the result with --force.
 
-To replace a key without an outage, add its successor with --allow-overlap, and renew and publish with that before the removal.`
+To replace a key without an outage, add its successor with --allow-overlap, and before the removal run
+'renew --all --trust-limited-keys' with that, and publish the result.`
 	command.AddCommand(add, extend, remove)
 	return command
 }

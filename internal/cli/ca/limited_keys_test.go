@@ -150,3 +150,40 @@ func TestPlainKeyWorksWithAWarningUntilItIsEncrypted(t *testing.T) {
 	require.Len(t, keyPaths, 2)
 	require.NotContains(t, runClusterCommand(t, base.ExitSuccess, "enrol lab --grants a:read"), "not encrypted")
 }
+
+func TestNoKeyRecertifiesALabOfAnotherLimitedKeyByDefault(t *testing.T) {
+	runWithAuthority(t, func(t *testing.T) {
+		run := func(commandLine string) string { return runClusterCommand(t, base.ExitSuccess, commandLine) }
+		run(addDesk)
+		run("enrol onc-1 --grants onc-1:read" + atDesk)
+		certificatePEM, err := os.ReadFile("limited-keys/desk/ca/issued/client/onc-1.pem")
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile("ca/issued/client/onc-1.pem", certificatePEM, 0o600))
+		require.NoError(t, os.WriteFile("labs.csv", []byte("name,grants\nonc-1,other:read\n"), 0o600))
+		requireRefusals := func(commandLines ...string) {
+			t.Helper()
+			for _, commandLine := range commandLines {
+				require.Contains(t, runClusterCommand(t, base.ExitFailure, commandLine), "--trust-limited-keys", commandLine)
+				run(commandLine + " --trust-limited-keys --dry-run")
+			}
+		}
+		requireRefusals("set-grants --inventory labs.csv", "set-grants onc-1 --add other:read", "renew onc-1")
+
+		run("limited-key remove desk")
+		run("limited-key add next --labs onc-* --grants onc-*:admin")
+		requireRefusals("renew onc-1", "renew --all --dir limited-keys/next")
+		run("request onc-1 --dir requests")
+		run("renew onc-1 --requests requests --dir limited-keys/next")
+		run("renew --all --dir limited-keys/next")
+	})
+}
+
+func TestSetPassphraseNeverKeepsTheGeneratedOne(t *testing.T) {
+	runWithAuthority(t, func(t *testing.T) {
+		require.Contains(t, runClusterCommand(t, base.ExitUsage, "set-passphrase"), "--new-passphrase-file")
+		require.NoError(t, os.Rename("ca.passphrase", "previous"))
+		runClusterCommand(t, base.ExitSuccess, "set-passphrase --passphrase-file previous")
+		require.Contains(t, runClusterCommand(t, base.ExitUsage, "enrol lab --grants a:read --passphrase-file previous"), "the passphrase is wrong")
+		runClusterCommand(t, base.ExitSuccess, "enrol lab --grants a:read")
+	})
+}
