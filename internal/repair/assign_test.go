@@ -71,19 +71,20 @@ func TestLanesAndBytesOfGroupRebuild(t *testing.T) {
 	}
 }
 
-// The members are in up to 8 of the live groups. The two other servers that are down are in one helping group.
+// The members are in up to 8 of the live groups. The two other servers that are down are in any one group.
 func TestRolesExistWithZoneAndTwoServersDown(t *testing.T) {
 	const smallestLiveGroupCount, maxDealersPerLane = 11, 13
 	config, random := identitytest.NewConfig(40), rand.New(rand.NewPCG(2, 2))
 	for liveGroupCount := smallestLiveGroupCount; liveGroupCount <= 32; liveGroupCount++ {
 		liveGroups := slices.DeleteFunc(config.ListGroupIDs(), func(group topology.GroupID) bool { return group%5 == 4 })[:liveGroupCount]
-		isUp := func(server topology.ServerID) bool {
-			return slices.Contains(liveGroups, server.Group) && (server.Group != 1 || server.Slot < 13)
-		}
-		for memberGroupCount := 4; memberGroupCount <= 8; memberGroupCount++ {
+		for sampleIndex := range 5 * 20 {
+			memberGroupCount, degradedGroup := 4+sampleIndex%5, liveGroups[1+random.IntN(liveGroupCount-1)]
+			isUp := func(server topology.ServerID) bool {
+				return slices.Contains(liveGroups, server.Group) && (server.Group != degradedGroup || server.Slot < 13)
+			}
 			plan := repair.Plan{Dimension: 40, Targets: config.ListGroupServers(0)}
 			for position := range plan.Dimension + 1 {
-				if helper := getServer(1+position/14, position%14); isUp(helper) {
+				if helper := getServer(1+position/14, position%14); isUp(helper) && len(plan.Helpers) < plan.Dimension {
 					plan.Helpers = append(plan.Helpers, helper)
 				}
 			}
@@ -121,8 +122,10 @@ func TestRandomOptionsGiveValidRolesThatFitInMemory(t *testing.T) {
 		dataBytes := []int{0, 16, 50_000, repair.GetJobBytes(config, &plan) - segment.KeyBlockSize}[random.IntN(4)]
 		assigned := requireRoles(t, config, plan, dataBytes, options)
 		require.Equal(t, listRoles(assigned), removeServers(listRoles(assigned), down...))
+		reservedBytes := repair.GetReservedBytes(config, &repair.Job{Plan: *assigned})
+		require.LessOrEqual(t, reservedBytes, repair.DefaultMemoryLimit)
 		// The scheduler halves a job that exceeds its window, which ends only if the memory is proportional to the job.
-		require.LessOrEqual(t, repair.GetReservedBytes(config, &repair.Job{Plan: *assigned}), 128*(assigned.KeyBytes+assigned.DataBytes)+64<<10)
+		require.LessOrEqual(t, reservedBytes, 128*(assigned.KeyBytes+assigned.DataBytes)+64<<10)
 	}
 }
 

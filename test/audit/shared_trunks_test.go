@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,7 +20,8 @@ func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
 		for variation := range uint64(3) {
 			plan := c.newSmallGroupPlan()
 			plan = repairtest.AssignMostLanes(c.config, plan, repair.RoleOptions{Variation: variation})
-			require.Greater(t, len(plan.Dealers), c.config.RandomCount, "no trunk exposes two words")
+			require.Greater(t, len(plan.Dealers), c.config.RandomCount)
+			require.Greater(t, repair.GetThreshold(c.config, &plan, slices.Concat(plan.Dealers, plan.Collectors)), c.config.RandomCount, "no trunk exposes two words")
 			c.runRepair(plan)
 		}
 	})
@@ -28,7 +31,14 @@ func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
 // Until the upgrade has ended, plans have the form of release 0.4.0, whose coordinators also forward the sums.
 func TestSmallCodeWithLegacyPlans(t *testing.T) {
 	t.Parallel()
-	config := newTinyConfig(11, true)
+	// With 5 groups, the dealers share trunks.
+	for _, groupCount := range []int{5, 11} {
+		t.Run(fmt.Sprintf("groups=%d", groupCount), func(t *testing.T) { auditLegacyPlans(t, groupCount) })
+	}
+}
+
+func auditLegacyPlans(t *testing.T, groupCount int) {
+	config := newTinyConfig(groupCount, true)
 	config.CatalogFormat = 4
 	c := runSmallCampaign(t, config, func(c *campaign) {
 		for variation := range uint64(4) {

@@ -26,6 +26,8 @@ type loadResult struct {
 	goodput                    float64
 	latencies                  []time.Duration
 	refusalCount, failureCount int
+	// lateRefusalCount is the part of refusalCount that Admit had accepted.
+	lateRefusalCount int
 }
 
 func (r *loadResult) getPercentile(percent int) time.Duration {
@@ -46,7 +48,8 @@ func offerReads(t *testing.T, clients []*coset.Client, objects map[string][]byte
 			var data []byte
 			startTime := time.Now()
 			ctx, _, err := client.Admit(t.Context())
-			if err == nil {
+			isAdmitted := err == nil
+			if isAdmitted {
 				data, err = clienttest.ReadData(ctx, client, key)
 			}
 			isRefused := errors.Is(err, coset.ErrOverloaded)
@@ -54,7 +57,9 @@ func offerReads(t *testing.T, clients []*coset.Client, objects map[string][]byte
 			defer mutex.Unlock()
 			switch {
 			case isRefused:
-				result.refusalCount++
+				if result.refusalCount++; isAdmitted {
+					result.lateRefusalCount++
+				}
 			case err != nil:
 				result.failureCount++
 			default:
@@ -66,8 +71,8 @@ func offerReads(t *testing.T, clients []*coset.Client, objects map[string][]byte
 	reads.Wait()
 	slices.Sort(result.latencies)
 	result.goodput = float64(len(result.latencies)) / time.Since(phaseStart).Seconds()
-	t.Logf("offered %.0f/s: goodput %.0f/s, p50 %s, p99 %s, %d refused, %d failed",
-		rate, result.goodput, result.getPercentile(50), result.getPercentile(99), result.refusalCount, result.failureCount)
+	t.Logf("offered %.0f/s: goodput %.0f/s, p50 %s, p99 %s, %d refused, %d of them late, %d failed",
+		rate, result.goodput, result.getPercentile(50), result.getPercentile(99), result.refusalCount, result.lateRefusalCount, result.failureCount)
 	return &result
 }
 
@@ -95,6 +100,7 @@ func TestOverloadedReadsAreRefusedEarly(t *testing.T) {
 		overloaded := offerReads(t, clients, objects, 2*saturationRate, 6*time.Second)
 		recovered := offerReads(t, clients, objects, 0.3*saturationRate, 3*time.Second)
 		require.Zero(t, onset.failureCount+overloaded.failureCount, "admitted reads")
+		require.Less(t, overloaded.lateRefusalCount, overloaded.refusalCount/10, "once the clients know the overload")
 		require.Zero(t, recovered.refusalCount+recovered.failureCount, "after the overload")
 		require.GreaterOrEqual(t, min(onset.goodput, overloaded.goodput), 0.9*saturationRate)
 		// The p99 of 600 reads varies by a quarter with the scheduling of goroutines.
