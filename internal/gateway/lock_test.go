@@ -62,6 +62,7 @@ func checkLocks(f *fixture) {
 	f.requireContents("put", []byte("ACGT"))
 	member.requireError("AccessDenied", "GET", "put", nil)
 	member.requireError("AccessDenied", "GET", "put?attributes", nil, "X-Amz-Object-Attributes", "Checksum")
+	member.requireError("AccessDenied", "PUT", "a", nil, "X-Amz-Copy-Source", f.bucket+"/put")
 	f.requireError("AccessDenied", "PUT", "a", nil, "X-Amz-Copy-Source", f.bucket+"/put")
 	checkDefaultRetention(f)
 }

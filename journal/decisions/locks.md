@@ -3,7 +3,7 @@
 ## Problem
 
 In a versioned write-once bucket, an administrator purged a clinical file and stored other bytes under its key. [The design](access.md#locks) and [its review](../reviews/access-design.md#the-other-parts) give the rules.
-This entry says what was built, and [the catalog's README](../../internal/catalog/README.md#locks) how it works. One model wrote the code and its tests.
+This entry says what was built, and [the catalog's README](../../internal/catalog/README.md#locks) how it works. One model wrote the code and its tests, and [another](../reviews/keys-and-locks-code.md) has read them.
 
 ## Rules
 

@@ -3,7 +3,7 @@
 ## Problem
 
 Every enrolment, grant change and revocation needed one unencrypted key that can certify a reader of every file. [The design](access.md#the-root-and-limited-keys) lists limited keys in the signed
-configuration, and [its review](../reviews/access-design.md) asks that their revocations be signed. This entry says what was built. Nobody else has checked it.
+configuration, and [its review](../reviews/access-design.md) asks that their revocations be signed. This entry says what was built, and [a second review](../reviews/keys-and-locks-code.md) read the code.
 
 ## Certificates
 
@@ -16,6 +16,7 @@ so `enrol`, `renew`, `set-grants` and `revoke` are the same code.
 | The key certifies itself under a name that has a prefix grant in another bucket | That grant is void unless its signer passed `--trust-limited-keys`. The design accepted this, although the key then reads another bucket |
 | The key certifies the public key of another bucket's administrator. The catalog takes that for a renewal without the bucket, and revokes its grants | A request's signer must be the connection's key, and a renewal must keep the name. The first version had this hole |
 | The root key's `renew --all` certifies a thief's labs, which then outlast the key | It omits the labs of limited keys |
+| The root key's `set-grants` or `renew NAME`, or a successor's `renew --all`, does the same | They need the lab's signing request, or `--trust-limited-keys` |
 | A serial from the future blocks a lab's renewals, or overflows the root key's counter | Verifiers refuse such a certificate, and `update-ca` such a revocation |
 | An outdated copy of `ca/` lists a removed key again | A removal is a revocation, which no configuration may drop. Nothing narrows a key |
 

@@ -12,6 +12,7 @@
 - [The fault campaign](fault-campaign.md)
 - [Review of late writes and pinned ranges](gateway-rules-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)
+- [Review of limited keys, locks and the changed tests](keys-and-locks-code.md)
 - [A second proof of repair with lanes](lanes-proof.md)
 - [Check of the main job, grants, purges and audit records](local-fixes-check.md)
 - [Check of the comparison of moved shares](move-check.md)

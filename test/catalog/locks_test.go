@@ -34,7 +34,7 @@ func (f *fixture) requireLocked(bucket, key string) {
 	require.Contains(f, f.runCommand(base.ExitPermission, "rm", bucket+"/"+key, "--version", info.Version.String()), "is locked")
 }
 
-func TestLocksOutlastTheRestoreOfAnOlderBackup(t *testing.T) {
+func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
 	runWithFixture(t, 6, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
 		reader := clienttest.OpenOnLab(t, f.NewLab(clustertest.LabOptions{Name: "lab", Grants: bucket + ":read"}), coset.Options{})
 		f.putObjects("old", "withdrawn")
@@ -66,21 +66,25 @@ func TestLocksOutlastTheRestoreOfAnOlderBackup(t *testing.T) {
 		f.runCommand(0, "put", "-", "archive/key")
 		f.runCommand(0, "admin", "drain", "g00")
 
-		f.restoreBackup(file, "g00") // The drain has left it only its copies of the lock log.
-		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
-		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
-		f.runCommand(0, "admin", "list-unreadable")
-		time.Sleep(3 * time.Second) // Several sweeps erase what the catalog does not know.
-		f.requireContents()
-		for _, key := range lockedKeys {
-			f.requireLocked(bucket, key)
+		for _, laterKey := range []string{"after-first-restore", "after-second-restore"} {
+			f.restoreBackup(file, "g00") // The drain has left it only its copies of the lock log.
+			f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+			f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+			f.runCommand(0, "admin", "list-unreadable")
+			time.Sleep(3 * time.Second) // Several sweeps erase what the catalog does not know.
+			f.requireContents()
+			for _, key := range lockedKeys {
+				f.requireLocked(bucket, key)
+			}
+			f.requireLocked("archive", "key")
+			require.Equal(t, "compliance:7d\n", f.runCommand(0, "bucket", "retention", "archive"))
+			_, err = clienttest.ReadData(f.Context(), reader, "withdrawn")
+			require.ErrorIs(t, err, coset.ErrPermission)
+
+			lockedKeys = append(lockedKeys, laterKey)
+			f.putObjects(laterKey)
+			f.lockKeys(laterKey)
 		}
-		f.requireLocked("archive", "key")
-		require.Equal(t, "compliance:7d\n", f.runCommand(0, "bucket", "retention", "archive"))
-		_, err = clienttest.ReadData(f.Context(), reader, "withdrawn")
-		require.ErrorIs(t, err, coset.ErrPermission)
-		f.putObjects("later")
-		f.lockKeys("later")
 	})
 }
 

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
 const (
@@ -38,12 +41,13 @@ func measureReads(newModel func(seed uint64) *linkModel, senderCount int, durati
 		healthy, repairing = append(healthy, newModel(seed).startSenders(0).runFor(duration).latencies...), append(repairing, result.latencies...)
 		utilization += result.utilization / float64(seedCount)
 	}
-	getP99 := func(latencies []time.Duration) float64 {
-		slices.Sort(latencies)
-		// The lookup takes another round trip.
-		return float64(latencies[len(latencies)*99/100] + wideRoundTrip)
-	}
-	return getP99(repairing) / getP99(healthy), utilization
+	return computeP99(repairing) / computeP99(healthy), utilization
+}
+
+// computeP99 adds a round trip for the lookup.
+func computeP99(latencies []time.Duration) float64 {
+	slices.Sort(latencies)
+	return float64(latencies[len(latencies)*99/100] + wideRoundTrip)
 }
 
 func TestRepairTakesWhatReadersLeave(t *testing.T) {
@@ -60,6 +64,17 @@ func TestRepairTakesWhatReadersLeave(t *testing.T) {
 			}
 		}
 	}
+}
+
+// TestRepairTakesWhatReadersLeave pools the reads of its seeds. About one run in five exceeds its bound alone.
+func TestKnownBugSomeRunsDelayReadsBeyondTheBound(t *testing.T) {
+	measureP99 := func(seed uint64, senderCount int) float64 {
+		return computeP99(newBusyModel(seed, 300, wideRoundTrip, 0.3, senderCount).runFor(40 * time.Second).latencies)
+	}
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		for seed := uint64(0); seed < 10*seedCount && assert.Less(t, measureP99(seed, 4)/measureP99(seed, 0), 1.3, "seed %d", seed); seed++ {
+		}
+	})
 }
 
 func TestRepairSeesTheLongestQueueOfAFairLink(t *testing.T) {
