@@ -81,7 +81,7 @@ the hypervisor, and the worst 64%. It is one run.
 | Read them | 100 s; 19 s | Clients: 61; 82; 100 s | A file: 9; 48 s | 33%, 11%; 6%; 0.7 Gbit/s | 11 fetches per gateway wait, with 0.04 reads per server on disk: the network | A slower machine, with 64% stolen |
 | 300 cold ranges/s | | | 50; 216 ms, against 47 | 10%, 7%; 21%, voters up to 67% | Disks | |
 | Rebuild a server, 403 MB | 24 s; 4 s | Disks: 21; 22; 22 s | | Its machine 36%; its disk 24%; the dealers' machines 0.3 Gbit/s | 140 senders wait in the pacer, and none in the throttle | No tail |
-| Lose a group plus 2, beside the ranges for 45 s | 96 s; 10 s | Disks: 91; 93; 93 s | 48; 173 ms; none of 13,403 failed | Servers 13%; 12%; 0.15 Gbit/s | Per server, 5 steps wait in the throttle and 4 for a message | More work: the two local repairs had 0.5 GB each |
+| Lose a group plus 2, beside the ranges for 45 s | 96 s; 10 s | Disks: 91; 93; 93 s | 48; 173 ms; none of 13,403 failed | Servers 13%; 12%; 0.15 Gbit/s | Per server, 5 steps wait in the throttle and 4 for a message | No tail |
 | 9,000 new clients at 2,660/s | **Collapse** | No machine had finished a run of 70 s after 150 s | Not recorded | Clients 43%, servers 42%, voters' machines 71%; 50% | **77,000 goroutines of the voters wait in the consensus layer**, and 7,600 in the read log | The leader handed over once, with a disk delay of 0.6 s |
 | The same at 266/s, 10 s later | | | In the first 10 s: read 7.9; 14 s. After 30 s: read 141; 393 ms, write 306; 508 ms. None failed | 15%, 20%; 15%, **voters 96%** | The read log's sync. Repair of the collapse's partial writes ran beside it | The catalog's backlog from the collapse, probably |
 
@@ -94,7 +94,7 @@ not give 2,660 operations/s.
 
 | Gap | Measurement |
 |---|---|
-| Transfers take 4 times their limit | No resource is over a third busy but the voters' disks. An upload advances at the pace of the slowest of its 5 machines, which extents made fixed for a whole file |
+| Transfers take 4 times their limit | No resource is over a third busy but the voters' disks. By design, an upload advances at the pace of the slowest of its 5 machines, and an extent keeps them for the whole file |
 | A server's rebuild runs at 22 MB/s | Senders wait in the pacer, and the tunnel carried 5.7 GB, mostly the lanes' symbols from other machines. Cores and disks are a third busy |
 | A group's rebuild runs at about 70 MB/s in all | Steps wait in the throttle while links carry 0.15 Gbit/s per machine. The tunnel's delay varies with stolen time, which the controller may take for a queue; the metric of the limit was not recorded |
 | 2,660 operations/s from a cold start | The earlier guess, the clients' cores, was incomplete: with 360 they are 43% busy. Requests pile up on the voters without a bound, and are not refused. Which requests they are was not recorded |
