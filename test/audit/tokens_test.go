@@ -76,6 +76,10 @@ func TestControlShareWithoutToken(t *testing.T) {
 	c := startFleet(t, identitytest.NewConfig(6), nil).newEncodedCampaign(12)
 	s, outsiders := c.batch[0], c.config.ListGroupServers(c.config.ListZoneGroups(0)[1])
 	planted := &writtenSegment{id: s.id, descriptor: s.descriptor, shares: allocateBuffers(len(s.shares), len(s.shares[0]))}
+	// A key block of zeros counts as erased. Those of the 13 helpers therefore start with 1 (11 times), 2 and 3, whose sum is zero.
+	for position, server := range outsiders[exposedSlot+1:] {
+		planted.shares[c.getShareIndex(server)][0] = byte(max(1, position-9))
+	}
 	for index, share := range planted.shares {
 		require.NoError(t, segment.WriteFingerprints(c.code, s.id, index, 0, share))
 	}
