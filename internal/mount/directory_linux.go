@@ -76,7 +76,7 @@ func (d *directory) newFile(ctx context.Context, info coset.ObjectInfo, previous
 	if previous != nil {
 		identity.Ino = previous.StableAttr().Ino
 	}
-	child := &file{system: d.system, info: info}
+	child := &file{system: d.system, info: info, renamedVersions: map[coset.VersionID]coset.VersionID{}}
 	d.NewInode(ctx, child, identity)
 	return child
 }

@@ -33,6 +33,8 @@ type file struct {
 	hasUpload   bool
 	// isRetired makes the next lookup create another inode.
 	isRetired bool
+	// renamedVersions maps a version to the one that its rename has created while the file was open for writing.
+	renamedVersions map[coset.VersionID]coset.VersionID
 }
 
 var _ interface {
@@ -125,13 +127,24 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 	if f.isUploading(info.Key) {
 		err = errUploading
 	} else if flags&syscall.O_TRUNC != 0 {
+		// An open through /proc/PID/fd makes no lookup, so the key may belong to another file.
+		var conditions coset.Conditions
+		if !f.isLinked() {
+			conditions.IfMatch = info.Version
+		}
 		handle.size = 0
-		err = handle.startUpload(coset.Conditions{})
+		err = handle.startUpload(conditions)
 	}
 	if err == nil {
 		f.writerCount.Add(1)
 	}
 	return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", f.getInfo().Key, err)
+}
+
+// isLinked reports whether a directory entry still refers to this inode.
+func (f *file) isLinked() bool {
+	name, parent := f.Parent()
+	return parent != nil && parent.GetChild(name) == &f.Inode
 }
 
 func (f *file) retireIfPinned() bool {
@@ -180,5 +193,16 @@ func (f *file) moveTo(key string, conditions coset.Conditions) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.info = info
+	if previous := source.GetInfo().Version; f.writerCount.Load() > 0 && previous != info.Version {
+		f.renamedVersions[previous] = info.Version
+	}
 	return nil
+}
+
+// resolveRenames returns the version that the renames of this file have made of version. The caller holds mutex.
+func (f *file) resolveRenames(version coset.VersionID) coset.VersionID {
+	if renamed, isRenamed := f.renamedVersions[version]; isRenamed {
+		return f.resolveRenames(renamed)
+	}
+	return version
 }

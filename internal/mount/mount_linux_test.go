@@ -2,6 +2,8 @@ package mount
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"os"
@@ -109,6 +111,8 @@ func TestMount(t *testing.T) {
 		"close and fsync commit":           testCloseAndFsyncCommit,
 		"failed write keeps the old file":  testFailedWriteKeepsOldFile,
 		"close reports a refused commit":   testCloseReportsRefusedCommit,
+		"stale descriptor changes no key":  testStaleDescriptorChangesNoKey,
+		"descriptor follows its rename":    testDescriptorFollowsRename,
 		"redirection commits once":         testRedirectionCommitsOnce,
 		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
 	} {
@@ -179,6 +183,54 @@ func testCloseReportsRefusedCommit(f fixture) {
 	f.putText("a", "first")
 	require.ErrorIs(f, opened.Close(), syscall.ESTALE)
 	require.Equal(f, "first", f.getStoredText("a"))
+}
+
+func testStaleDescriptorChangesNoKey(f fixture) {
+	for name, modify := range map[string]func(*os.File) error{
+		"truncate": func(opened *os.File) error { return opened.Truncate(0) },
+		"append": func(opened *os.File) error {
+			_, err := opened.WriteString("stale")
+			return err
+		},
+		"reopen": func(opened *os.File) error {
+			return os.WriteFile(fmt.Sprintf("/proc/self/fd/%d", opened.Fd()), []byte("stale"), 0o644)
+		},
+	} {
+		f.putText(name, "old")
+		f.putText("replacement", "acknowledged")
+		opened := f.openFile(name, os.O_WRONLY|os.O_APPEND)
+		require.NoError(f, os.Rename(f.getPath("replacement"), f.getPath(name)))
+		require.ErrorIs(f, errors.Join(modify(opened), opened.Close()), syscall.ESTALE, name)
+		require.Equal(f, "acknowledged", f.getStoredText(name), name)
+
+		opened = f.openFile(name, os.O_WRONLY|os.O_APPEND)
+		require.NoError(f, os.Remove(f.getPath(name)))
+		require.Error(f, errors.Join(modify(opened), opened.Close()), name)
+		require.NoFileExists(f, f.getPath(name))
+	}
+
+	f.putText("a", "old")
+	opened := f.openFile("a", os.O_WRONLY)
+	f.putText("a", "from another client")
+	require.ErrorIs(f, errors.Join(opened.Truncate(0), opened.Close()), syscall.ESTALE)
+	require.Equal(f, "from another client", f.getStoredText("a"))
+}
+
+func testDescriptorFollowsRename(f fixture) {
+	f.putText("a", "old")
+	opened := f.openFile("a", os.O_WRONLY)
+	require.NoError(f, os.Rename(f.getPath("a"), f.getPath("b")))
+	require.NoError(f, os.Rename(f.getPath("b"), f.getPath("c")))
+	f.putText("a", "unrelated")
+	require.NoError(f, opened.Truncate(0))
+	f.writeText(opened, "one")
+	require.NoError(f, opened.Sync())
+	require.NoError(f, os.Rename(f.getPath("c"), f.getPath("d")))
+	f.writeText(opened, "two")
+	require.NoError(f, opened.Close())
+	require.Equal(f, "unrelated", f.getStoredText("a"))
+	require.Equal(f, "onetwo", f.getStoredText("d"))
+	require.NoFileExists(f, f.getPath("c"))
 }
 
 func testRedirectionCommitsOnce(f fixture) {

@@ -20,7 +20,7 @@ type writer struct {
 	file *file
 
 	mutex sync.Mutex
-	// version is what the writer has opened or last committed.
+	// version is what the writer has opened or last committed. An upload that starts after the open replaces no other version.
 	version coset.VersionID
 	size    int64
 	// upload is nil while every written byte is acknowledged, and after a failure.
@@ -59,6 +59,7 @@ func (w *writer) startUpload(conditions coset.Conditions) error {
 	if f.hasUpload {
 		return errUploading
 	}
+	conditions.IfMatch = f.resolveRenames(conditions.IfMatch)
 	f.hasUpload, f.info.Size, f.info.ModifiedAt = true, w.size, time.Now()
 	input, pipe := io.Pipe()
 	started, key, isAppend := &upload{pipe: pipe, done: make(chan struct{})}, f.info.Key, w.size > 0
@@ -80,7 +81,7 @@ func (s *fileSystem) putObject(key string, input io.Reader, isAppend bool, condi
 		}
 		defer previous.Close()
 		if previous.GetInfo().Version != conditions.IfMatch {
-			return coset.ObjectInfo{}, refusal{syscall.ESTALE, "the file was replaced or renamed while it was open for writing"}
+			return coset.ObjectInfo{}, refusal{syscall.ESTALE, "the file was replaced while it was open for writing"}
 		}
 		if tags, _, err = s.Client.GetTags(s.ctx, s.Bucket, key, conditions.IfMatch); err != nil {
 			return coset.ObjectInfo{}, err
@@ -160,7 +161,7 @@ func (w *writer) truncate(size int64) error {
 		return w.err
 	case size == 0 && w.upload == nil:
 		w.size = 0
-		w.err = w.startUpload(coset.Conditions{})
+		w.err = w.startUpload(coset.Conditions{IfMatch: w.version})
 		return w.err
 	default:
 		return w.finishUpload(refusal{syscall.ENOTSUP, fmt.Sprintf("the size cannot change from %d to %d bytes", w.size, size)})

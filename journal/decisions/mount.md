@@ -22,7 +22,7 @@ One file per 16 MiB of the memory limit has a stream with read-ahead, until it i
 ## Writes
 
 A writer streams into one `Put`. A refused write aborts it, so the old version stays and `close` fails too. A write after a commit starts
-another `Put`, which copies the committed version under `IfMatch`.
+another `Put`, which copies the committed version under `IfMatch`. An `ftruncate` has [the same condition](../bugs/client/mount-descriptor-overwrites-replacement.md).
 
 FUSE sends a flush at every `close`, and the release comes too late to report an error. A commit at every flush would store an empty version
 for `tool > file`, which a write-once bucket then keeps, and a partial one at every fork. So **a flush commits unless `/proc` shows that the
