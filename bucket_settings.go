@@ -2,6 +2,7 @@ package coset
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -36,6 +37,10 @@ type ExpiryRule struct {
 	Age    time.Duration
 }
 
+func (r ExpiryRule) toCatalog() catalog.ExpiryRule {
+	return catalog.ExpiryRule{Prefix: r.Prefix, Age: r.Age}
+}
+
 // Lifecycle holds all expiries of a bucket, as BucketSettings has set them.
 type Lifecycle struct {
 	VersionExpiry, UploadExpiry time.Duration
@@ -59,6 +64,31 @@ func (c *Client) GetLifecycle(ctx context.Context, name string) (Lifecycle, erro
 	return Lifecycle{bucket.VersionExpiry, bucket.UploadExpiry, rules, stored.Document}, nil
 }
 
+// UpdateExpiryRules replaces the bucket's rules by what update makes of them, and returns those. It calls update again after a concurrent
+// change, so none is lost. It needs the bucket's admin grant, and catalog format 5.
+func (c *Client) UpdateExpiryRules(ctx context.Context, name string, update func([]ExpiryRule) ([]ExpiryRule, error)) (rules []ExpiryRule, err error) {
+	if err := c.requireFormat5(ctx, "an expiry rule"); err != nil {
+		return nil, err
+	}
+	err = c.retryOnConflict(ctx, "the expiry rules", func() (hasConflict bool, err error) {
+		stored, err := c.GetLifecycle(ctx, name)
+		if err != nil {
+			return false, err
+		}
+		request := catalog.ConfigureBucketRequest{Name: name, IfExpiryRules: &catalog.ExpiryRules{Rules: convertSlice(stored.ExpiryRules, ExpiryRule.toCatalog)}}
+		if rules, err = update(stored.ExpiryRules); err != nil {
+			return false, err
+		}
+		request.ExpiryRules = new(convertSlice(rules, ExpiryRule.toCatalog))
+		err = runCatalog(ctx, c, c.cluster.Catalog.ConfigureBucket, request)
+		return errors.Is(err, ErrPrecondition), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rules, nil
+}
+
 // CORSRule is one rule of S3's PutBucketCors. An origin or an allowed header may contain one *.
 type CORSRule struct {
 	ID             string
@@ -79,9 +109,7 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 		request.DefaultRetention = new(settings.DefaultRetention.toCatalog())
 	}
 	if request.KeepsExpiryRules = settings.ExpiryRules == nil; !request.KeepsExpiryRules {
-		request.ExpiryRules = new(convertSlice(*settings.ExpiryRules, func(rule ExpiryRule) catalog.ExpiryRule {
-			return catalog.ExpiryRule{Prefix: rule.Prefix, Age: rule.Age}
-		}))
+		request.ExpiryRules = new(convertSlice(*settings.ExpiryRules, ExpiryRule.toCatalog))
 	}
 	if request.SetsExpiryRules() {
 		if err := c.requireFormat5(ctx, "an expiry rule"); err != nil {

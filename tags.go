@@ -28,8 +28,8 @@ const (
 
 const (
 	// maxCachedTagsCount is the number of versions whose tags a client keeps in memory.
-	maxCachedTagsCount = 1024
-	maxTagsRetryDelay  = time.Second
+	maxCachedTagsCount    = 1024
+	maxConflictRetryDelay = time.Second
 	// uploadTagPrefix starts the names under which an upload's metadata holds the tags of its version.
 	uploadTagPrefix = "coset-upload-tag-"
 )
@@ -149,22 +149,33 @@ func (c *Client) changeTags(
 		return ObjectInfo{}, err
 	}
 	request.MayBeKept = id != VersionID{} && c.cluster.Credentials.GetSelf().CanWrite(request.Bucket)
-	var backoff wait.Backoff
-	for startTime := time.Now(); ; {
-		record, tags, err := prepare(&request)
-		if err != nil {
-			return ObjectInfo{}, err
+	var record *catalog.Version
+	err := c.retryOnConflict(ctx, "the tags", func() (hasConflict bool, err error) {
+		var tags Tags
+		if record, tags, err = prepare(&request); err != nil {
+			return false, err
 		}
 		request.Version = record.ID
-		if record.TagsID, err = c.storeTags(ctx, request, tags, 0); err == nil {
-			return newObjectInfo(request.Bucket, request.Key, record.GetSelectedSummary()), nil
-		} else if !errors.Is(err, ErrPrecondition) {
-			return ObjectInfo{}, err
+		record.TagsID, err = c.storeTags(ctx, request, tags, 0)
+		return errors.Is(err, ErrPrecondition), err
+	})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return newObjectInfo(request.Bucket, request.Key, record.GetSelectedSummary()), nil
+}
+
+// retryOnConflict repeats a conditional read-modify-write of subject, a plural, while it reports a conflict and until the timeout.
+func (c *Client) retryOnConflict(ctx context.Context, subject string, attempt func() (hasConflict bool, err error)) error {
+	var backoff wait.Backoff
+	for startTime := time.Now(); ; {
+		if hasConflict, err := attempt(); !hasConflict {
+			return err
 		} else if time.Since(startTime) > c.engine.Timeout {
-			return ObjectInfo{}, errcode.New(errcode.Unavailable, "the tags are unchanged, because other clients keep changing the key: %v", err)
+			return errcode.New(errcode.Unavailable, "%s are unchanged, because other clients keep making concurrent changes: %v", subject, err)
 		}
-		if err := wait.Sleep(ctx, backoff.GetNextDelay(maxTagsRetryDelay)); err != nil {
-			return ObjectInfo{}, err
+		if err := wait.Sleep(ctx, backoff.GetNextDelay(maxConflictRetryDelay)); err != nil {
+			return err
 		}
 	}
 }

@@ -85,6 +85,8 @@ type ConfigureBucketRequest struct {
 	UploadExpiry  *time.Duration `cbor:",omitempty"`
 	// ExpiryRules replaces the bucket's. It needs format 5, unless it is empty.
 	ExpiryRules *[]ExpiryRule `cbor:",omitempty"`
+	// IfExpiryRules, if set, must have the bucket's present Rules. It has no effect before format 5.
+	IfExpiryRules *ExpiryRules `cbor:",omitempty"`
 	// KeepsExpiryRules is set with a nil ExpiryRules. A gateway of release 0.4.0 sets both expiries without it, to replace the whole lifecycle.
 	KeepsExpiryRules bool `cbor:",omitempty"`
 	// LifecycleDocument replaces the bucket's if ChangesLifecycle holds.

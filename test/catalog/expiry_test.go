@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -56,5 +58,23 @@ func TestLifecycleRulesExpireKeysAcrossElectionsAndWaitAfterARestore(t *testing.
 		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
 		time.Sleep(5 * time.Second)
 		require.Equal(t, []string{"tmp2/other"}, f.listKeys(bucket))
+	})
+}
+
+func TestConcurrentLifecycleChangeIsNotLost(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "lifecycle", bucket+"/removed", "--expire-after", "1h")
+		added, attemptCount := coset.ExpiryRule{Prefix: "added/", Age: time.Hour}, 0
+		_, err := clienttest.Open(t, f.Cluster, coset.Options{}).UpdateExpiryRules(t.Context(), bucket, func(rules []coset.ExpiryRule) ([]coset.ExpiryRule, error) {
+			// The second conflict is with a request that expects no rule.
+			if attemptCount++; attemptCount == 1 {
+				f.runCommand(0, "bucket", "lifecycle", bucket+"/removed", "--expire-after", "never")
+			} else if attemptCount == 2 {
+				f.runCommand(0, "bucket", "lifecycle", bucket+"/other", "--expire-after", "2h")
+			}
+			return append(rules, added), nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, "expire after 2h: "+bucket+"/other/\nexpire after 1h: "+bucket+"/added/\n", f.runCommand(0, "bucket", "lifecycle", bucket))
 	})
 }

@@ -25,21 +25,20 @@ func newBucketLifecycleCommand(flags *base.Flags) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := objectpath.Parse(arguments[0])
-			stored, err := client.GetLifecycle(command.Context(), path.Bucket)
-			if err != nil {
-				return err
-			}
-			rules := stored.ExpiryRules
+			var lifecycle coset.Lifecycle
+			var err error
 			if command.Flags().Changed("expire-after") {
-				if rules, err = replaceExpiryRule(rules, path, ageText, isForced); err == nil {
-					err = client.ConfigureBucket(command.Context(), path.Bucket, coset.BucketSettings{ExpiryRules: &rules})
-				}
+				lifecycle.ExpiryRules, err = client.UpdateExpiryRules(command.Context(), path.Bucket, func(rules []coset.ExpiryRule) ([]coset.ExpiryRule, error) {
+					return replaceExpiryRule(rules, path, ageText, isForced)
+				})
+			} else {
+				lifecycle, err = client.GetLifecycle(command.Context(), path.Bucket)
 			}
 			if err != nil {
 				return err
 			}
 			text := ""
-			for _, rule := range rules {
+			for _, rule := range lifecycle.ExpiryRules {
 				text += fmt.Sprintf("expire after %s: %s\n", str2duration.String(rule.Age), objectpath.Path{Bucket: path.Bucket, Key: rule.Prefix})
 			}
 			_, err = io.WriteString(command.OutOrStdout(), text)

@@ -7,7 +7,20 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
 )
+
+// checkExpiryRules applies catalog.ConfigureBucketRequest.IfExpiryRules.
+func (t *Rules) checkExpiryRules(bucket *schema.BucketRecord, expected *catalog.ExpiryRules) error {
+	if expected == nil || !t.HasFormat5() {
+		return nil
+	}
+	stored, _ := t.GetExpiryRules(bucket.Name) // The bucket exists.
+	if !slices.Equal(stored.Rules, expected.Rules) {
+		return errcode.New(errcode.Precondition, "the expiry rules of bucket %q have changed meanwhile", bucket.Name)
+	}
+	return nil
+}
 
 // configureLifecycle stores the rules and the document of a request for which ChangesLifecycle holds. The caller stores bucket.
 func (t *Rules) configureLifecycle(bucket *schema.BucketRecord, request *catalog.ConfigureBucketRequest) {

@@ -20,6 +20,9 @@ func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 	if err := t.checkLockSettings(bucket, request); err != nil {
 		return err
 	}
+	if err := t.checkExpiryRules(bucket, request.IfExpiryRules); err != nil {
+		return err
+	}
 	if err := t.recordBucketChange(bucket.Name, bucket.PredecessorDeletedAt, listSettingNames(request)...); err != nil {
 		return err
 	}
