@@ -59,6 +59,21 @@ func TestWatchObeysGrants(t *testing.T) {
 	})
 }
 
+func TestWatchHidesKeysBetweenAnExpiredGrantAndANewOne(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.createGrant("shared", "list", "10s")
+		cursor := f.visitor.readCursor("genomes/shared/")
+		time.Sleep(15 * time.Second)
+		f.owner.runCommand(0, "put - genomes/shared/patient")
+		f.owner.runCommand(0, "rm genomes/shared/patient")
+		time.Sleep(time.Second)
+		f.createGrant("shared", "list", "1h")
+		output := f.visitor.runCommand(1, "watch --no-follow genomes/shared/ --after "+cursor)
+		require.Contains(f, output, "gap")
+		require.NotContains(f, output, "patient")
+	})
+}
+
 func TestFindAndExpireUnderAGrant(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.owner.runCommand(0, "put - genomes/shared/old --tag temporary=yes --metadata sample=P17")

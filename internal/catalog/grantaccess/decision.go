@@ -188,12 +188,16 @@ func (d *Decision) ListGrants(peer *identity.Peer, request *catalog.ListGrantsRe
 		if page.IsTruncated = len(page.Items) == catalog.MaxListLimit; page.IsTruncated {
 			break
 		}
-		listed := &record.Signed.Grant
-		id := listed.ComputeID()
-		record.IsInForce = record.RevocationSequence == 0 && d.Verifier.CheckInForce(listed, id, d.GetSigner(listed.SignerKey).Certificates) == nil
+		id := record.Signed.Grant.ComputeID()
+		record.IsInForce = d.isInForce(record, id)
 		page.Items, page.NextStartAfter = append(page.Items, *record), id.String()
 	}
 	return page, nil
+}
+
+func (d *Decision) isInForce(record *catalog.GrantRecord, id grant.ID) bool {
+	checked := &record.Signed.Grant
+	return record.RevocationSequence == 0 && d.Verifier.CheckInForce(checked, id, d.GetSigner(checked.SignerKey).Certificates) == nil
 }
 
 // scanOwnGrants is ScanGrants for the unrevoked grants of recipient. It returns nil if there is none in bucket.
@@ -214,8 +218,8 @@ func (d *Decision) scanOwnGrants(recipient, bucket string, after []byte) iter.Se
 	}
 }
 
-// FindWatchStart returns when the oldest grant was created that lets peer watch the keys in bucket that start with prefix. It returns
-// 0 if its certificate does. A recipient must not learn the names that were deleted before that time.
+// FindWatchStart returns when the oldest grant in force was created that lets peer watch the keys in bucket that start with prefix.
+// It returns 0 if its certificate does. A recipient must not learn the names that were deleted before that time.
 func (d *Decision) FindWatchStart(peer *identity.Peer, bucket, prefix string) (catalog.Timestamp, error) {
 	const actions = grant.Read | grant.List
 	refusal := peer.RequireGrant(peer.CanList(bucket), "read or list", bucket)
@@ -229,7 +233,10 @@ func (d *Decision) FindWatchStart(peer *identity.Peer, bucket, prefix string) (c
 	}
 	startTime := catalog.Timestamp(math.MaxInt64)
 	for id, signed := range d.ScanRecipientGrants(peer.Name, bucket, listCoveringScopes(prefix)) {
-		if record := d.FindGrant(bucket, id); record != nil && signed.Grant.Actions&actions != 0 && objectpath.CoversListing(signed.Grant.Prefix, prefix) {
+		if signed.Grant.Actions&actions == 0 || !objectpath.CoversListing(signed.Grant.Prefix, prefix) {
+			continue
+		}
+		if record := d.FindGrant(bucket, id); record != nil && d.isInForce(record, id) {
 			startTime = min(startTime, record.CreatedAt)
 		}
 	}
