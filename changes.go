@@ -35,7 +35,8 @@ type Change struct {
 	Version VersionID
 	TagsID  TagsID
 	Size    int64 // in bytes
-	Time    time.Time
+	// Time is that of the change. ModifiedAt is that of the version, which may be much earlier, also for a ChangeWrite.
+	Time, ModifiedAt time.Time
 	// Cursor continues after this change.
 	Cursor Cursor
 }
@@ -84,7 +85,8 @@ func (c *Client) readChanges(ctx context.Context, bucket, prefix string, after C
 	}
 	changes := convertSlice(page.Changes, func(change changelog.Change) Change {
 		return Change{
-			Kind: ChangeKind(change.Kind.String()), Key: change.Key, Version: change.Version, TagsID: change.TagsID, Size: change.Size, Time: change.Time.ToTime(),
+			Kind: ChangeKind(change.Kind.String()), Key: change.Key, Version: change.Version, TagsID: change.TagsID, Size: change.Size,
+			Time: change.Time.ToTime(), ModifiedAt: change.ModifiedAt.ToTime(),
 			Cursor: Cursor(changelog.Cursor{Origin: page.Next.Origin, Sequence: change.Sequence}.String()),
 		}
 	})

@@ -162,10 +162,7 @@ func (s *search) updateEntries(ctx context.Context) error {
 
 func (s *search) applyChanges(page coset.ChangePage) {
 	for _, change := range page.Changes {
-		version, name := Match{change.Key, change.Version, change.TagsID, change.Size, change.Time}, entryName{key: change.Key}
-		if known := s.entries[name]; known != nil && change.Kind != coset.ChangeWrite {
-			version.ModifiedAt = known.ModifiedAt
-		}
+		version, name := Match{change.Key, change.Version, change.TagsID, change.Size, change.ModifiedAt}, entryName{key: change.Key}
 		if s.entries[name] = s.entries[name].withVersion(version); change.Kind == coset.ChangeDelete {
 			delete(s.entries, name)
 		}
@@ -256,14 +253,23 @@ func (s *search) readMissingTerms(ctx context.Context) (isOvertaken bool, err er
 	return isOvertaken, nil
 }
 
-// readEntry returns the present state of candidate, with the terms that the query needs.
+// readEntry returns the present state of candidate, with the terms that the query needs. A version that was withdrawn since its
+// listing gives coset.ErrNotFound, like any purged one.
 func (s *search) readEntry(ctx context.Context, candidate *entry) (*entry, error) {
 	options := coset.PinOptions{LookupOptions: coset.LookupOptions{Version: s.getName(candidate.Match).version, MetadataOnly: true}}
 	version, err := s.client.PinVersion(ctx, s.Bucket, candidate.Key, options)
+	if errors.Is(err, coset.ErrPermission) {
+		if info, statErr := s.client.StatVersion(ctx, s.Bucket, candidate.Key, options.Version); statErr == nil && info.Lock.IsWithdrawn {
+			err = coset.ErrNotFound
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	defer version.Close()
+	if version.GetInfo().Lock.IsWithdrawn {
+		return nil, coset.ErrNotFound
+	}
 	read := candidate.withVersion(newMatch(version.GetInfo()))
 	if len(s.Tags) > 0 && !read.Tags.IsKnown {
 		tags, err := version.ReadTags(ctx)

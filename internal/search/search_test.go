@@ -140,6 +140,51 @@ func TestSearchCoversKeptVersionsAndClustersBeforeTheirUpgrade(t *testing.T) {
 	})
 }
 
+func TestIndexHasTheTimeOfAVersionThatBecomesCurrentAgain(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := clienttest.Open(t, cluster, coset.Options{})
+		require.NoError(t, client.ConfigureBucket(t.Context(), bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
+		putObject(t, client, "key", coset.PutOptions{})
+		query := Query{IndexDirectory: t.TempDir(), ModifiedBefore: time.Now().Add(time.Second)}
+		time.Sleep(2 * time.Second)
+		require.Equal(t, []string{"key"}, findKeys(t, client, query))
+		newer, err := client.Put(t.Context(), bucket, "key", strings.NewReader(""), coset.PutOptions{})
+		require.NoError(t, err)
+		require.Empty(t, findKeys(t, client, query))
+		results, err := client.DeleteObjects(t.Context(), bucket, []coset.Deletion{{Key: "key", Version: newer.Version}})
+		require.NoError(t, err)
+		require.NoError(t, results[0])
+		require.Equal(t, []string{"key"}, findKeys(t, client, query))
+	})
+}
+
+func TestSearchOmitsWithdrawnVersions(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		administrator := clienttest.Open(t, cluster, coset.Options{})
+		reader := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Name: "reader", Grants: bucket + ":read"}), coset.Options{})
+		require.NoError(t, administrator.ConfigureBucket(t.Context(), bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
+		for _, key := range []string{"readable", "withdrawn"} {
+			putObject(t, administrator, key, coset.PutOptions{Tags: coset.Tags{"consent": "yes"}})
+		}
+		_, err := administrator.SetLock(t.Context(), bucket, "withdrawn", coset.LockChange{HasLegalHold: new(true)})
+		require.NoError(t, err)
+		directory, terms := t.TempDir(), []Term{ParseTerm("consent")}
+		require.Len(t, findKeys(t, reader, Query{IndexDirectory: directory}), 2)
+		_, err = administrator.Purge(t.Context(), bucket, "withdrawn", coset.PurgeOptions{})
+		require.ErrorIs(t, err, coset.ErrLocked)
+		for _, client := range []*coset.Client{reader, administrator} {
+			for _, query := range []Query{{Tags: terms}, {Tags: terms, IndexDirectory: directory}, {Tags: terms, IncludesKeptVersions: true}} {
+				require.Equal(t, []string{"readable"}, findKeys(t, client, query))
+			}
+			// The purge may also come between the listing and the read.
+			_, err = (&search{Query: Query{Bucket: bucket}, client: client}).readEntry(t.Context(), &entry{Match: Match{Key: "withdrawn"}})
+			require.ErrorIs(t, err, coset.ErrNotFound)
+		}
+	})
+}
+
 // BenchmarkRepeatedFind searches an index of 100,000 objects, each with 3 tags and 6 entries of metadata, and stores it again after one
 // change. Only that object is in the cluster, because a repeated search reads no other.
 func BenchmarkRepeatedFind(b *testing.B) {

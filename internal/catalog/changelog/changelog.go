@@ -55,7 +55,8 @@ type Change struct {
 	Version  catalog.Tag
 	TagsID   catalog.Tag
 	Size     int64
-	Time     catalog.Timestamp
+	// Time is that of the change, and ModifiedAt that of the version.
+	Time, ModifiedAt catalog.Timestamp
 }
 
 // Cursor is the point in a bucket's log after the change with Sequence.

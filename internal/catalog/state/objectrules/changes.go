@@ -19,7 +19,8 @@ func (t *Rules) appendChange(bucket *schema.BucketRecord, kind changelog.Kind, k
 		t.scheduleChangeTrim(bucket)
 	}
 	t.StoreRecord(schema.MakeChangeKey(bucket.Name, bounds.End), &changelog.Change{
-		Sequence: bounds.End, Kind: kind, Key: key, Version: catalog.GetTag(object.Head), TagsID: object.GetTagsID(), Size: object.Size, Time: t.Counters.Time,
+		Sequence: bounds.End, Kind: kind, Key: key, Version: catalog.GetTag(object.Head), TagsID: object.GetTagsID(), Size: object.Size,
+		Time: t.Counters.Time, ModifiedAt: object.ModifiedAt,
 	})
 	t.markBucketChanged(bucket.Name)
 }
