@@ -68,7 +68,7 @@ func (m *Mutation) MayMeetLocks() bool {
 	return m.Commit != nil || m.CompleteUpload != nil || m.Delete != nil || m.Purge != nil || m.SetLock != nil
 }
 
-// NewWithdrawnError returns errcode.ErrPermission for the read of a withdrawn version of key.
+// NewWithdrawnError returns errcode.ErrPermission for the read of a withdrawn version of key, or a change of its tags.
 func NewWithdrawnError(bucket, key string) error {
-	return errcode.New(errcode.Permission, "key %q was purged, and only its lock keeps this version; reading it needs the admin grant on bucket %q", key, bucket)
+	return errcode.New(errcode.Permission, "key %q was purged, and only its lock keeps this version; reading or tagging it needs the admin grant on bucket %q", key, bucket)
 }

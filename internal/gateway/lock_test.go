@@ -64,6 +64,11 @@ func checkLocks(f *fixture) {
 	member.requireError("AccessDenied", "GET", "put?attributes", nil, "X-Amz-Object-Attributes", "Checksum")
 	member.requireError("AccessDenied", "PUT", "a", nil, "X-Amz-Copy-Source", f.bucket+"/put")
 	f.requireError("AccessDenied", "PUT", "a", nil, "X-Amz-Copy-Source", f.bucket+"/put")
+	tagging := []byte("<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>")
+	f.requireStatus(http.StatusOK, "PUT", "put?tagging", tagging)
+	member.requireStatus(http.StatusOK, "PUT", "copy?tagging", tagging)
+	member.requireError("AccessDenied", "PUT", "put?tagging", tagging)
+	member.requireError("AccessDenied", "DELETE", "put?tagging", nil)
 	checkDefaultRetention(f)
 }
 

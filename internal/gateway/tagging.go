@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
@@ -43,6 +44,15 @@ func (g *Gateway) deleteObjectTagging(r *request) error {
 }
 
 func (g *Gateway) replaceTags(r *request, tags coset.Tags, status int) error {
+	if !r.pair.IsAllowed(auth.Admin, r.bucket, r.key) {
+		info, err := g.client.StatVersion(r.Context(), r.bucket, r.key, r.version)
+		if err != nil {
+			return r.convertLookupError(err)
+		}
+		if err := r.checkNotWithdrawn(info); err != nil {
+			return err
+		}
+	}
 	info, err := g.client.PutTags(r.Context(), r.bucket, r.key, r.version, tags)
 	if err != nil {
 		return r.convertLookupError(err)

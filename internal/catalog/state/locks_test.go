@@ -157,6 +157,16 @@ func TestWithdrawnVersionCannotBeCopied(t *testing.T) {
 	h.requireCode(errcode.Locked, move)
 }
 
+func TestOnlyAdministratorTagsWithdrawnVersion(t *testing.T) {
+	h := newLockHarness(t)
+	h.commitKey("key", 1)
+	removal := catalog.Mutation{SetTags: &catalog.SetTagsRequest{Bucket: testBucket, Key: "key", Version: h.lockKey("key", lockTestDay), MayBeKept: true}}
+	require.Equal(t, errcode.OK, h.applyAsWriter(removal).Code)
+	h.purgeLockedKey("key")
+	require.Equal(t, errcode.Permission, h.applyAsWriter(removal).Code)
+	h.requireCode(errcode.OK, removal)
+}
+
 func TestExpirySkipsLockedVersionsAndTheirDeleteMarkers(t *testing.T) {
 	h := newLockHarness(t)
 	h.keepVersionsFor(time.Hour)

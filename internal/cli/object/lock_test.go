@@ -50,6 +50,13 @@ func TestLockedVersionOutlastsItsPurge(t *testing.T) {
 		require.Contains(t, runCommand(0, "ls --versions --json genomes"), `"withdrawn"`)
 		runCommand(base.ExitPermission, "cp genomes/patient genomes/copy")
 		runCommand(base.ExitPermission, "mv genomes/patient genomes/copy")
+		runCommand(0, "bucket create second")
+		runCommand(base.ExitPermission, "cp genomes/patient second/copy")
+		runCommand(0, "cp -r genomes second")
+		require.NotContains(t, runCommand(0, "ls -r second"), "patient")
+		runCommand(0, "rm genomes/patient")
+		runCommand(0, "undelete genomes/patient")
+		runCommand(base.ExitPermission, "get genomes/patient -"+lab)
 		require.Equal(t, "clinical", runCommand(0, "get genomes/patient -"))
 
 		runCommand(0, "legal-hold off genomes/patient")

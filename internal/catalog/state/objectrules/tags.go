@@ -23,6 +23,8 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	switch {
 	case object == nil || catalog.GetTag(object.Head) != request.Version:
 		return errcode.New(errcode.Precondition, "key %q no longer has the version %x", request.Key, request.Version)
+	case object.Lock.IsWithdrawn && !t.Request.IsBucketAdministrator:
+		return catalog.NewWithdrawnError(bucket.Name, request.Key)
 	case request.IfTags != nil && *request.IfTags != object.GetTagsID():
 		return newTagsChangedError(request.Key)
 	}
