@@ -165,6 +165,22 @@ func MergeSignedConfigs(current, next []byte) ([]byte, *topology.Config, error) 
 	return nextState.signed, nextState.config, nil
 }
 
+// ParseListedRevocations returns the configuration in signed with every revocation of its lists, also those that have no effect.
+// The result is only for comparison.
+func ParseListedRevocations(signed []byte) (*topology.Config, error) {
+	state, err := parseTrustState(signed)
+	if err != nil {
+		return nil, err
+	}
+	config := state.config.CloneRevocations()
+	for _, list := range state.envelope.RevocationLists {
+		for _, revocation := range list.Revocations {
+			config.AddLabRevocation(revocation)
+		}
+	}
+	return config, nil
+}
+
 // VerifyConfigSigner returns an error unless a CA of the signed configuration trusted has signed next, or has cross-certified its signer.
 func VerifyConfigSigner(trusted, next []byte) error {
 	state, err := parseTrustState(trusted)

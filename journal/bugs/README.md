@@ -43,6 +43,8 @@
 - [Status called the margin unknown after an election](catalog/status-after-election.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
+- [`watch` showed the keys of a time without a grant](catalog/watch-counts-expired-grant.md)
+- [A withdrawn version could be moved and retagged, and ended a search](catalog/withdrawn-version-stays-usable.md)
 
 ## `certificates`
 
@@ -52,6 +54,7 @@
 - [A prefix grant came back when its signer regained the admin grant](certificates/ended-grant-returns.md)
 - [An expired administrator's key replaced a running catalog](certificates/expired-administrator-restores.md)
 - [No server could restart after the fourth CA rotation](certificates/fourth-ca-rotation-blocks-restart.md)
+- [One ineffective revocation made a limited key's later `apply-config` runs fail](certificates/ineffective-revocation-fails-later-runs.md)
 - [An interrupted set-grants never revoked](certificates/interrupted-set-grants.md)
 - [An outdated CA directory returned a withdrawn grant during an upgrade](certificates/outdated-ca-returns-grant-during-upgrade.md)
 - [An outdated CA directory returned a withdrawn grant](certificates/outdated-ca-returns-withdrawn-grant.md)
@@ -79,10 +82,12 @@
 - [A denied dry run blamed the catalog, or succeeded](cli/denied-dry-run-blames-the-catalog.md)
 - [A destroyed delete marker misled `undelete`](cli/destroyed-marker-blocks-undelete.md)
 - [Downloads replaced newer local files](cli/download-destroys-local-data.md)
+- [`find --older-than` omitted a version that had become current again](cli/find-uses-time-of-change.md)
 - [`get` to a descriptor link replaced the redirected file](cli/get-to-descriptor-link.md)
 - [`get -r` kept the unfinished download of a purged prefix](cli/get-tree-keeps-unfinished-download.md)
 - [`rm -r` deleted a key that `get -r` omitted](cli/get-tree-omits-prefix-key.md)
 - [`HashPart` read contents without an audit record](cli/hash-part-without-audit-record.md)
+- [`bucket lifecycle` restored a rule that another command had removed](cli/lifecycle-loses-concurrent-change.md)
 - [A missing key list looked like a finished purge](cli/missing-key-list-exit-code.md)
 - [Another user's unfinished download failed every `sync`](cli/other-users-unfinished-download.md)
 - [A purge list skipped keys, and its exit code hid failures](cli/purge-list-skips-keys.md)

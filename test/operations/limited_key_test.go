@@ -89,6 +89,18 @@ func TestLimitedKeysDoTheRoutineWork(t *testing.T) {
 	requireRevocations()
 	require.Contains(t, o.requireSuccess("admin audit-log --action revoke"), "subject=client/onc-reader", "the restored catalog has adopted it")
 
+	// The desk does not know that the root key has excluded a lab since.
+	o.writeFile("labs.csv", "name,grants\nonc-first,onc-1:read\nonc-second,onc-1:read\nonc-broad,onc-1:read\n")
+	o.requireSuccess("cluster enrol --inventory DIR/labs.csv" + atDesk)
+	o.requireSuccess("cluster enrol onc-broad --grants heart:read --out DIR/root-issued" + atRoot)
+	o.applyConfig()
+	o.requireSuccess("cluster revoke onc-broad onc-first --dir DIR/desk")
+	o.requireFailure(applyDesk, exitPermission, "client/onc-broad has no effect")
+	o.requireFailure(applyDesk, exitPermission, "client/onc-broad has no effect")
+	o.requireSuccess("cluster revoke onc-second --dir DIR/desk")
+	require.Contains(t, o.requireSuccess(applyDesk), "Warning: the revocation of client/onc-broad has no effect")
+	o.requireFailure(get+getLabFlag("onc-second"), exitPermission, "revoked")
+
 	// The removal of a key ends its labs, and keeps its revocations.
 	o.requireSuccess("cluster limited-key remove desk" + atRoot)
 	o.requireFailure("admin apply-config DIR/ca/cluster.signed", exitFailure, "would undo a limited key's revocation")

@@ -24,6 +24,11 @@ func (o *Operator) applyLimitedRevocations(ctx context.Context, state *clusterSt
 	if err != nil {
 		return err
 	}
+	listed, err := identity.ParseListedRevocations(applied)
+	if err != nil {
+		return err
+	}
+	hasEffect := len(next.ListAddedRevocations(current)) > 0
 	for _, change := range listConfigChanges(current, next) {
 		o.printLine("  %s", change)
 	}
@@ -42,11 +47,23 @@ func (o *Operator) applyLimitedRevocations(ctx context.Context, state *clusterSt
 			return err
 		}
 	}
-	missing := file.ListAddedRevocations(next)
-	if missing = slices.DeleteFunc(missing, isRootRevocation(file)); len(missing) > 0 {
-		return errcode.New(errcode.Permission, "the revocation of %s has no effect, because its limited key has been removed, no longer covers that lab, or has "+
-			"too many revocations; revoke it with the root key, and run 'coset cluster update-ca' for this directory", missing[0].Subject)
+	return o.reportIneffectiveRevocations(file, next, listed, hasEffect)
+}
+
+// reportIneffectiveRevocations returns an error if next lacks a limited key's revocation in file. It only warns if the run hasEffect and an
+// earlier one has submitted that revocation, which is then in listed. So the repetition of a failed run fails too.
+func (o *Operator) reportIneffectiveRevocations(file, next, listed *topology.Config, hasEffect bool) error {
+	missing, submitted := slices.DeleteFunc(file.ListAddedRevocations(next), isRootRevocation(file)), file.ListAddedRevocations(listed)
+	if len(missing) == 0 {
+		return nil
 	}
+	newIndex := slices.IndexFunc(missing, func(revocation topology.LabRevocation) bool { return slices.Contains(submitted, revocation) })
+	err := errcode.New(errcode.Permission, "the revocation of %s has no effect, because its limited key has been removed, no longer covers that lab, or has "+
+		"too many revocations; revoke it with the root key, and run 'coset cluster update-ca' for this directory", missing[max(0, newIndex)].Subject)
+	if newIndex >= 0 || !hasEffect {
+		return err
+	}
+	o.printLine("Warning: %v.", err)
 	return nil
 }
 
