@@ -53,7 +53,7 @@ func TestLockedVersionOutlastsItsPurge(t *testing.T) {
 		runCommand(0, "bucket create second")
 		runCommand(base.ExitPermission, "cp genomes/patient second/copy")
 		runCommand(0, "cp -r genomes second")
-		require.NotContains(t, runCommand(0, "ls -r second"), "patient")
+		require.Regexp(t, `^[^\n]*sibling\n$`, runCommand(0, "ls second"))
 		runCommand(0, "rm genomes/patient")
 		runCommand(0, "undelete genomes/patient")
 		runCommand(base.ExitPermission, "get genomes/patient -"+lab)
