@@ -26,7 +26,7 @@ func (s *Syncer) DownloadTree(ctx context.Context, source objectpath.Path, direc
 	// Without keys, the directory may still hold unfinished downloads of purged ones.
 	output := &localfs.OutputDirectory{Path: directory, IsDryRun: s.IsDryRun, IsOptional: err != nil}
 	defer localfs.WaitForRecordSlack(directory)
-	return cmp.Or(TransferRemoteTree(ctx, s.ErrorOutput, s.Client, source, output, s.Excluded, s.downloadFile), err)
+	return cmp.Or(TransferRemoteTree(ctx, s.ErrorOutput, s.Client, source, output, s.Excluded, withoutPrefetch, s.downloadFile), err)
 }
 
 func (s *Syncer) downloadFile(ctx context.Context, object *coset.PinnedVersion, target localfs.Destination, progress *Progress) error {

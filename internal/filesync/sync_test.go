@@ -99,6 +99,12 @@ func testChecksumNeedsNoDownload(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, actionUnchanged, action)
 		require.Less(t, client.GetStatistics().FetchedBytes, int64(size/2))
+
+		var output strings.Builder
+		s = &Syncer{Client: clitest.OpenClient(t), ComparesChecksums: true, Output: &output, ErrorOutput: &output}
+		require.NoError(t, s.DownloadTree(t.Context(), objectpath.Path{Bucket: "genomes", Key: key}, "input"))
+		require.Empty(t, output.String())
+		require.Less(t, s.Client.GetStatistics().FetchedBytes, int64(size/2))
 	}
 }
 

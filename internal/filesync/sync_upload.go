@@ -109,7 +109,7 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 		return s.compareWithJournal(ctx, upload, bucket)
 	}
 	// A prefix grant may allow the read.
-	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, WholeObject)
+	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, withoutPrefetch)
 	if errors.Is(err, coset.ErrNotFound) {
 		return s.selectNewKey(ctx, upload)
 	} else if errors.Is(err, coset.ErrPermission) && upload.journal != nil {

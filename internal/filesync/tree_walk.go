@@ -78,7 +78,11 @@ func newFileTypeError(path string) error {
 	return errcode.New(errcode.Invalid, "%q is not a regular file, and was not stored", path)
 }
 
+// WholeObject pins a version whose contents the caller will read. The fetch starts during the lookup.
 var WholeObject = coset.PinOptions{Length: math.MaxInt64}
+
+// withoutPrefetch is WholeObject for a caller whose reads depend on the sealed metadata. It fetches no contents during the lookup.
+var withoutPrefetch = coset.PinOptions{Length: math.MaxInt64, SelectPrefetch: func(coset.ObjectInfo) (offset, length int64) { return 0, 0 }}
 
 // downloadFunc writes object to target.
 type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, target localfs.Destination, progress *Progress) error
@@ -86,7 +90,7 @@ type downloadFunc func(ctx context.Context, object *coset.PinnedVersion, target 
 // TransferRemoteTree calls download, in parallel, for the keys under source. Then it removes the stale temporary files of output.
 func TransferRemoteTree(
 	ctx context.Context, errorOutput io.Writer, client *coset.Client, source objectpath.Path, output *localfs.OutputDirectory,
-	excluded excludePatterns, download downloadFunc,
+	excluded excludePatterns, pinOptions coset.PinOptions, download downloadFunc,
 ) error {
 	if err := output.Open(); err != nil {
 		return err
@@ -112,7 +116,7 @@ func TransferRemoteTree(
 		if err != nil {
 			return err
 		}
-		object, err := client.PinVersion(ctx, info.Bucket, info.Key, WholeObject)
+		object, err := client.PinVersion(ctx, info.Bucket, info.Key, pinOptions)
 		if err != nil {
 			return err
 		}

@@ -162,5 +162,6 @@ func (g *getCommand) getTree(command *cobra.Command, source objectpath.Path, dir
 	}
 	// Without keys, the directory may still hold unfinished downloads of purged ones.
 	output := &localfs.OutputDirectory{Path: directory, IsOptional: err != nil}
-	return errors.Join(err, filesync.TransferRemoteTree(command.Context(), command.ErrOrStderr(), g.client, source, output, nil, filesync.DownloadObject))
+	return errors.Join(err, filesync.TransferRemoteTree(command.Context(), command.ErrOrStderr(), g.client, source, output, nil,
+		filesync.WholeObject, filesync.DownloadObject))
 }
