@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -85,8 +86,17 @@ type Inspection struct {
 	SentAt, ReceivedAt time.Time
 }
 
-// inspectionConcurrency keeps the handshakes of a large cluster from using up the timeout.
-const inspectionConcurrency = 128
+// HasTimedOut reports whether the server neither answered nor refused.
+func (i Inspection) HasTimedOut() bool {
+	return errors.Is(i.Err, transport.ErrNoAnswer) || errors.Is(i.Err, context.DeadlineExceeded)
+}
+
+const (
+	// inspectionConcurrency keeps the handshakes of a large cluster from using up the timeout.
+	inspectionConcurrency = 128
+	// inspectionRetryTimeout bounds all retries of one RetryInspections together.
+	inspectionRetryTimeout = 8 * time.Second
+)
 
 // InspectServers calls Inspect on servers in parallel, with timeout for each, and returns the results in their order.
 func InspectServers(ctx context.Context, client *transport.Client, servers []topology.ServerID, timeout time.Duration) []Inspection {
@@ -107,6 +117,29 @@ func InspectServers(ctx context.Context, client *transport.Client, servers []top
 	}
 	tasks.Wait()
 	return inspections
+}
+
+// RetryInspections replaces each inspection that timed out, although clusterMap lists its server as up, if a second one succeeds.
+// A busy server or caller is then not taken for an outage. It uses at most half of the time until the deadline of ctx.
+func RetryInspections(ctx context.Context, client *transport.Client, clusterMap *topology.Map, inspections []Inspection) {
+	var servers []topology.ServerID
+	var indexes []int
+	for index, inspection := range inspections {
+		if inspection.HasTimedOut() && clusterMap.GetServer(inspection.Server).Up {
+			servers, indexes = append(servers, inspection.Server), append(indexes, index)
+		}
+	}
+	timeout := inspectionRetryTimeout
+	if deadline, exists := ctx.Deadline(); exists {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for position, retry := range InspectServers(ctx, client, servers, timeout) {
+		if retry.Err == nil {
+			inspections[indexes[position]] = retry
+		}
+	}
 }
 
 // HasLatestRelease reports whether the server reads the latest format of the catalog.

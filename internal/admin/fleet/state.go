@@ -70,13 +70,19 @@ func (o *Operator) fetchLiveState(ctx context.Context) (*clusterState, error) {
 	if err != nil {
 		return nil, err
 	}
-	state.servers = o.inspectServers(ctx, state.config.ListServers())
+	inspections := membership.InspectServers(ctx, o.Session.Transport, state.config.ListServers(), inspectionTimeout)
+	membership.RetryInspections(ctx, o.Session.Transport, state.Map, inspections)
+	state.servers = collectAnswers(inspections)
 	return state, ctx.Err()
 }
 
 func (o *Operator) inspectServers(ctx context.Context, servers []topology.ServerID) detailsByServer {
+	return collectAnswers(membership.InspectServers(ctx, o.Session.Transport, servers, inspectionTimeout))
+}
+
+func collectAnswers(inspections []membership.Inspection) detailsByServer {
 	answers := detailsByServer{}
-	for _, inspection := range membership.InspectServers(ctx, o.Session.Transport, servers, inspectionTimeout) {
+	for _, inspection := range inspections {
 		if inspection.Err == nil {
 			answers[inspection.Server] = inspection.Status
 		}

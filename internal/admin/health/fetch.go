@@ -12,7 +12,6 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport"
 )
 
 const (
@@ -24,11 +23,22 @@ const (
 
 // FetchReport asks the catalog and every server. It fails only if the caller is no operator or nothing answers.
 func FetchReport(ctx context.Context, cluster *session.Session) (*Report, error) {
-	return fetchReport(ctx, cluster, true)
+	return fetchReport(ctx, cluster, fetchOptions{mayProbe: true})
 }
 
-// fetchReport without mayProbe is cheaper during a repair, and more often leaves the margin unknown.
-func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (*Report, error) {
+// FetchReportWithRetry is FetchReport for a caller that does not poll. It waits longer for the servers that the catalog lists as up.
+func FetchReportWithRetry(ctx context.Context, cluster *session.Session) (*Report, error) {
+	return fetchReport(ctx, cluster, fetchOptions{mayProbe: true, mayRetry: true})
+}
+
+type fetchOptions struct {
+	// Without mayProbe, a report is cheaper during a repair, and more often leaves the margin unknown.
+	mayProbe bool
+	// mayRetry allows membership.RetryInspections.
+	mayRetry bool
+}
+
+func fetchReport(ctx context.Context, cluster *session.Session, options fetchOptions) (*Report, error) {
 	if err := cluster.Credentials.GetSelf().RequireOperator(); err != nil {
 		return nil, err
 	}
@@ -37,7 +47,11 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		return nil, catalogErr
 	}
 	config := cluster.Credentials.GetConfig()
-	report := newReport(config, membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout))
+	inspections := membership.InspectServers(ctx, cluster.Transport, config.ListServers(), inspectionTimeout)
+	if options.mayRetry && catalogErr == nil {
+		membership.RetryInspections(ctx, cluster.Transport, status.Map, inspections)
+	}
+	report := newReport(config, inspections)
 	switch {
 	case catalogErr == nil:
 		placements := report.addCatalogStatus(config, status)
@@ -45,7 +59,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, mayProbe bool) (
 		report.Renewal = newRenewalReport(status)
 		report.addSpares(config, status)
 		report.BlockedBuckets, report.HasProtectedShares = status.BlockedBuckets, status.Map.HasProtectedShares
-		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, mayProbe))
+		report.addFileMargin(config, placements, measureMargin(ctx, cluster, config, placements, options.mayProbe))
 		report.addVoters(config, status.Membership, status.UnconfirmedVoters...)
 		report.markUnconfirmedOutages(func(id topology.ServerID) bool { return status.Map.GetServer(id).Up })
 		report.addSpace(config, status.Map)
@@ -115,7 +129,7 @@ func newServerReport(config *topology.Config, inspection membership.Inspection) 
 		return ServerReport{
 			ID: inspection.Server, Error: inspection.Err.Error(), HasRevocation: isRevoked,
 			hasRefused:  errors.Is(inspection.Err, syscall.ECONNREFUSED),
-			hasTimedOut: errors.Is(inspection.Err, transport.ErrNoAnswer) || errors.Is(inspection.Err, context.DeadlineExceeded),
+			hasTimedOut: inspection.HasTimedOut(),
 		}
 	}
 	status := inspection.Status

@@ -3,6 +3,7 @@ package health_test
 import (
 	"encoding/json"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func TestRefusedConnectionsAreAnOutage(t *testing.T) {
@@ -26,6 +28,29 @@ func TestRefusedConnectionsAreAnOutage(t *testing.T) {
 		encoded, err := json.Marshal(report)
 		require.NoError(t, err)
 		require.Contains(t, string(encoded), `"catalog_survivable_losses":null`)
+	})
+}
+
+func TestSlowServersAreNotAnOutage(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		// This server is no voter, so the catalog answers in time.
+		voters := cluster.FetchReport().Voters
+		slow := slices.DeleteFunc(cluster.ResolveTargets("g01"), func(id topology.ServerID) bool { return slices.Contains(voters, id) })[0]
+		connection := cluster.NewLab(clustertest.LabOptions{Name: "on-call", Grants: "operate"}).OpenSession()
+		cluster.DropTraffic([]string{slow.String()}, []string{"on-call"})
+		report, err := health.FetchReportWithRetry(t.Context(), connection)
+		require.NoError(t, err)
+		require.Equal(t, 74, report.ServersUp)
+		require.Contains(t, report.GetVerdict().Cause, "cannot be reached from here")
+
+		connection = cluster.NewLab(clustertest.LabOptions{Name: "second", Grants: "operate"}).OpenSession()
+		cluster.DropTraffic([]string{slow.String()}, []string{"second"})
+		time.AfterFunc(4*time.Second, cluster.Heal)
+		report, err = health.FetchReportWithRetry(t.Context(), connection)
+		require.NoError(t, err)
+		require.Equal(t, 75, report.ServersUp)
+		require.True(t, report.Healthy)
 	})
 }
 

@@ -27,7 +27,7 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 	var progress progressTracker
 	for deadline := time.Now().Add(timeout); ; {
 		// The groups' reports are cheap and say when a probe is worth its cost. They may be stale, so only the probe decides.
-		report, err := fetchReport(ctx, cluster, false)
+		report, err := fetchReport(ctx, cluster, fetchOptions{})
 		if err == nil {
 			observe(report)
 			if progress.recordReport(report) {

@@ -30,7 +30,7 @@ func NewDoctorCommand(flags *base.Flags) *cobra.Command {
 			if isLabCheck || bundlePath == "" && cluster.Credentials.GetSelf().RequireOperator() != nil {
 				return runLabCheck(command, cluster, flags.Timeout, isJSON)
 			}
-			report, err := health.FetchReport(command.Context(), cluster)
+			report, err := health.FetchReportWithRetry(command.Context(), cluster)
 			if err != nil {
 				return err
 			}

@@ -23,7 +23,7 @@ func NewStatusCommand(flags *base.Flags) *cobra.Command {
 		Short: "Show servers, space, safety margin and repair progress",
 		Args:  cobra.NoArgs,
 		RunE: base.RunWithSessionAndTimeout(flags, func(command *cobra.Command, cluster *session.Session, _ []string) error {
-			report, err := health.FetchReport(command.Context(), cluster)
+			report, err := health.FetchReportWithRetry(command.Context(), cluster)
 			if err != nil {
 				return err
 			}
