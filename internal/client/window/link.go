@@ -59,6 +59,9 @@ type path struct {
 	// queueDelays are in excess of lowestDelay. The last is from sampleTime.
 	queueDelays recentDelays
 	sampleTime  time.Time
+	// firstStartTime and lastStartTime are when the first and the last sample were sent. lastDelay is that of the last.
+	firstStartTime, lastStartTime time.Time
+	lastDelay                     time.Duration
 }
 
 // link estimates the client's connection to the cluster. It does no I/O.
@@ -101,13 +104,22 @@ func (l *link) recordCall(now time.Time, m measurement) {
 	}
 	l.transitTimes.add(m.Delay)
 	p, target := l.getPath(m.firstIndex), l.getTarget()
-	p.lowestDelay, p.sampleTime = min(p.lowestDelay, m.Delay), now
+	p.lowestDelay, p.lastDelay, p.sampleTime = min(p.lowestDelay, m.Delay), m.Delay, now
+	p.firstStartTime, p.lastStartTime = cmp.Or(p.firstStartTime, m.StartTime), m.StartTime
 	// The controller sees every zone at the distance of the nearest. The rest of the way holds no queue, like a server's own time.
 	nearest := slices.MinFunc(l.paths, func(a, b *path) int { return cmp.Compare(a.lowestDelay, b.lowestDelay) })
 	distance := p.lowestDelay - nearest.lowestDelay
 	if distance < target/2 {
 		// This may be a queue that the path's few samples have always met.
 		distance = 0
+	}
+	if distance > 0 && !l.controller.HasQueued() && now.Sub(nearest.sampleTime) < lateFactor*m.Delay {
+		// Every sample of p may have met the queue of the first burst, and the startup would take that for an empty link at a distance.
+		// A call on the nearest path that was sent after that burst shows the queue that all paths share.
+		if nearest.lastStartTime.Sub(p.firstStartTime) < nearest.lowestDelay/2 {
+			return
+		}
+		distance = min(distance, max(0, m.Delay-nearest.lastDelay))
 	}
 	l.serviceTime += (m.ServiceTime + distance - l.serviceTime) / smoothingDivisor
 	m.Delay, m.ServiceTime = m.Delay-distance, l.serviceTime
