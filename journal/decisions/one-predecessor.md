@@ -30,7 +30,7 @@ A stopped voter is not enough, because 65 of 75 servers are no voters. The ALPN 
 
 A voter does not sync what it has applied. After `kill -9` of all servers directly after a put, no voter had applied that put durably, and all had it in their logs
 (`TestUpgradeMigratesKilledCluster`). Taking the applied state alone would have lost it. The conversion therefore refuses while any log has a later entry that
-somebody may have waited for. Ticks, server updates and the voters' reports of reads are dropped. All six stored clusters, which were stopped cleanly, pass.
+somebody may have waited for. Ticks, server updates, confirmations of certificates, the voters' reports of reads and one change of the voters are dropped. All six stored clusters, which were stopped cleanly, pass.
 
 The server's new configuration is the last write of an installation, and a server with the old one refuses to start. A repeated conversion draws a later catalog,
 so two files never claim one position. The first version gave the catalog the index of a recovery, and each migrated cluster then waited 12 s for leases that no running voter had.

@@ -118,6 +118,10 @@ func (c *stoppedCluster) requireRefusedConversion(message string) {
 
 // appendEntry adds command to the log of server. With isApplied, it advances the applied index to that entry.
 func (c *stoppedCluster) appendEntry(server string, command *commands.Command, isApplied bool) {
+	c.appendRawEntry(server, raftpb.EntryNormal, append(binary.BigEndian.AppendUint64(nil, 1), codec.Marshal(command)...), isApplied)
+}
+
+func (c *stoppedCluster) appendRawEntry(server string, entryType raftpb.EntryType, data []byte, isApplied bool) {
 	database, err := pebble.Open(c.getPath(server, "data/catalog"), storage.NewPebbleOptions(vfs.Default, slog.New(slog.DiscardHandler), func(err error) { c.Error(err) }))
 	require.NoError(c, err)
 	defer database.Close()
@@ -129,7 +133,7 @@ func (c *stoppedCluster) appendEntry(server string, command *commands.Command, i
 		entries = append(entries, &raftpb.Entry{Term: new(log.Last.Term), Index: new(index)})
 	}
 	last := entries[len(entries)-1]
-	last.Data = append(binary.BigEndian.AppendUint64(nil, 1), codec.Marshal(command)...)
+	last.Type, last.Data = entryType.Enum(), data
 	require.NoError(c, log.WriteEntries([][]*raftpb.Entry{entries}, log.HardState))
 	if applied := log.Applied; isApplied {
 		applied.Position = storage.GetEntryPosition(last)
@@ -153,6 +157,21 @@ func TestMigrationRefusesAChangeThatNoVoterHasApplied(t *testing.T) {
 	c.appendEntry(voter, &commands.Command{Tick: new(time.Second)}, false)
 	c.exportServers(voter)
 	require.Equal(t, voter, c.requireConversion())
+}
+
+// The servers issue these entries without a client, so a clean stop may leave them unapplied.
+func TestMigrationDropsOneChangeOfTheVotersButNotTwo(t *testing.T) {
+	c := newStoppedCluster(t, "0.2.0")
+	const voter = "g04s14"
+	c.appendEntry(voter, &commands.Command{Request: &commands.Request{Mutation: catalog.Mutation{ConfirmCertificate: &catalog.CertificateReference{}}}}, false)
+	c.appendRawEntry(voter, raftpb.EntryConfChangeV2, nil, false)
+	c.exportAllServers()
+	c.requireConversion()
+
+	require.NoError(t, os.Remove(c.options.OutputPath))
+	c.appendRawEntry(voter, raftpb.EntryConfChangeV2, nil, false)
+	c.exportServers(voter)
+	c.requireRefusedConversion("server g04s14 has entry")
 }
 
 func TestMigrationNeedsEveryServerAndAQuorumOfVoters(t *testing.T) {

@@ -28,7 +28,7 @@ type member struct {
 	Applied  storage.Applied
 	// CatalogFormat is that of the applied state.
 	CatalogFormat int
-	// Last is the end of the log. LastChange is its last unapplied entry for which mayBeAcknowledged, or zero.
+	// Last is the end of the log. LastChange is its last unapplied entry that the migration must not drop, or zero.
 	Last, LastChange quorum.LogPosition
 }
 
@@ -71,27 +71,37 @@ func describeMember(database *pebble.DB) (*member, error) {
 	}
 	m := &member{Identity: log.Identity, Applied: log.Applied, Last: log.Last}
 	m.CatalogFormat, err = state.ReadFormatVersion(database)
+	var membershipChange quorum.LogPosition
 	return m, errors.Join(err, storage.CheckContinuity(database, log.Applied.Position.Index),
 		log.ScanEntries(log.Applied.Position.Index+1, log.Last.Index+1, func(entry *raftpb.Entry) bool {
-			if mayBeAcknowledged(entry) {
-				m.LastChange = storage.GetEntryPosition(entry)
+			switch position := storage.GetEntryPosition(entry); {
+			case entry.GetType() != raftpb.EntryNormal:
+				// The leader changes the voters without a request, also while the servers stop. The last change may be dropped,
+				// because the quorums before and after one change intersect. After two, selectSource may have seen no log of a quorum.
+				if m.LastChange.IsBefore(membershipChange) {
+					m.LastChange = membershipChange
+				}
+				membershipChange = position
+			case mayBeAcknowledged(entry):
+				m.LastChange = position
 			}
 			return true
 		}))
 }
 
-// mayBeAcknowledged is false for an entry that nobody waits for: one that the next leader issues again, or a voter's report of reads.
+// mayBeAcknowledged is false for a normal entry that no client waits for: one that the next leader or its sender issues again, or a voter's
+// report of reads.
 func mayBeAcknowledged(entry *raftpb.Entry) bool {
 	_, encoded, hasCommand := pending.DecodeProposal(entry)
 	if !hasCommand {
-		return entry.GetType() != raftpb.EntryNormal
+		return false
 	}
 	var command commands.Command
 	if codec.Unmarshal(encoded, &command) != nil {
 		return true
 	}
 	if command.Request != nil {
-		return command.Request.Mutation.RecordReads == nil
+		return command.Request.Mutation.RecordReads == nil && command.Request.Mutation.ConfirmCertificate == nil
 	}
 	return command.Tick == nil && command.UpdateServers == nil && command.InitializeLegacy == nil && command.InitializeFormat4 == nil
 }
