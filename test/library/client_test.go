@@ -21,31 +21,32 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 )
 
+// The cases share one cluster. A bubble has no subtests, so the stack of a failure names its case.
 func TestHealthyCluster(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	for name, test := range map[string]func(*testing.T, *coset.Client){
-		"sizes": testSizes, "ranges": testRanges, "fetched bytes": testFetchedBytes, "metadata": testMetadata,
-		"parallel output": testParallelOutput, "conditions": testConditions, "input errors": testInputErrors, "invalid arguments": testInvalidArguments,
-		"buckets and listings": testBucketsAndListings, "multipart": testMultipart, "multipart errors": testMultipartErrors,
-	} {
-		t.Run(name, func(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		for _, test := range []func(*testing.T, *coset.Client){
+			testSizes, testRanges, testFetchedBytes, testMetadata, testParallelOutput, testConditions, testInputErrors, testInvalidArguments,
+			testBucketsAndListings, testMultipart, testMultipartErrors, testChangingFile,
+		} {
 			client := openClient(t, cluster, coset.Options{})
 			test(t, client)
 			requireBudgetReleased(t, client)
-		})
-	}
-	t.Run("memory limit", func(t *testing.T) { testMemoryLimit(t, cluster) })
-	t.Run("changing file", func(t *testing.T) { testChangingFile(t, openClient(t, cluster, coset.Options{})) })
-	t.Run("grants", func(t *testing.T) { testGrants(t, cluster) })
-	t.Run("stuck entropy", func(t *testing.T) {
-		healthy := io.LimitReader(rand.NewChaCha8([32]byte{}), 100_000)
-		client := openClient(t, cluster, coset.Options{Entropy: io.MultiReader(healthy, bytes.NewReader(make([]byte, 1<<20)))})
-		_, err := client.Put(t.Context(), bucket, "entropy", newStream(generateData(2_000_000, 0)), coset.PutOptions{})
-		require.ErrorContains(t, err, "health test")
-		_, err = client.Stat(t.Context(), bucket, "entropy")
-		require.ErrorIs(t, err, coset.ErrNotFound)
-		requireBudgetReleased(t, client)
+		}
+		testMemoryLimit(t, cluster)
+		testGrants(t, cluster)
+		testStuckEntropy(t, cluster)
 	})
+}
+
+func testStuckEntropy(t *testing.T, cluster *clustertest.Cluster) {
+	healthy := io.LimitReader(rand.NewChaCha8([32]byte{}), 100_000)
+	client := openClient(t, cluster, coset.Options{Entropy: io.MultiReader(healthy, bytes.NewReader(make([]byte, 1<<20)))})
+	_, err := client.Put(t.Context(), bucket, "entropy", newStream(generateData(2_000_000, 0)), coset.PutOptions{})
+	require.ErrorContains(t, err, "health test")
+	_, err = client.Stat(t.Context(), bucket, "entropy")
+	require.ErrorIs(t, err, coset.ErrNotFound)
+	requireBudgetReleased(t, client)
 }
 
 func requireBudgetReleased(t *testing.T, client *coset.Client) {
