@@ -37,3 +37,29 @@ One pass of the new tests costs about 1,550 CPU seconds. These counts do not exc
 
 `TestModelSeesEveryFileOperation` failed one CI run with `mmap panics: false`. Its program kept only the number of a file's descriptor, so a collection after the file's last use closed it, and `mmap` failed before the
 model saw it. A forced collection at that point reproduced the failure. The program now closes the file itself, and keeps the forced collection.
+
+## A queue that the window took for distance
+
+`TestTransferDoesNotDelayColleaguesRanges/download` once measured 168 ms against a limit of 155 ms. A trace of every sample reproduced it.
+
+**Cause.** The window subtracts a zone's distance, which is its lowest delay less that of the nearest zone. A zone's first sample is its lowest, so the late answers of a new client's
+first burst seemed to have met no queue. The startup then multiplied the window by up to 7 on a full link. If a drain followed, the queue lasted into the test's first range.
+
+**Fix.** In the startup, a distant zone's samples count only after a later call on the nearest path has returned, and they show at least that call's queue
+(`TestStartupDoesNotTakeTheQueueForDistance`).
+
+| | Runs | Window above 512 KiB | Highest p99 |
+|---|---|---|---|
+| Before | 52 | 11 | 169 ms |
+| After | 94 | 3 | 114 ms |
+
+**What remains.** Those 3 clients started during a drain. Before its first round, a window refills at once, and the head of that burst meets no queue.
+
+## Failures on a saturated machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestUpgradeMigratesKilledCluster` | After a clean stop of 0.4.0, the migration refused an unapplied entry. Its kind was not recorded, and the failure was not reproduced. By reading, the likely one is a change of the voters, which the leader starts when one is slow | The migration drops one such change, and confirmations of certificates. It still refuses an unapplied move or new placement, which servers also issue without a client |
+| `TestAccessControl/operate` | 13 servers missed the 2 s timeout of `doctor`, which reported them as unreachable | `status`, `doctor` and the checks of fleet changes ask again, for 8 s, each server that timed out although the catalog lists it as up |
+| `TestHealthyCluster` | In real time under the race detector, 75 servers need more CPU time than they got in 2 minutes. With one shared core, two starts had not finished after 3 minutes | It runs in virtual time, with the same assertions. The gateway's tests still start clusters in real time |
+| `TestRepairTakesWhatReadersLeave` | It never failed. One case measures 1.29 against a bound of 1.3, and two runs with different `GOMAXPROCS` gave equal results in all 16 cases | None |
