@@ -153,7 +153,7 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID) (remains [
 		if !slices.ContainsFunc(placed, hasSuperseded) {
 			continue
 		}
-		if err := h.generations.EraseSuperseded(h.selectAcknowledged(ctx, placed, mrlrc.ShareSet{})); err != nil {
+		if err := h.generations.EraseSuperseded(h.omitProtected(ctx, h.selectAcknowledged(ctx, placed, mrlrc.ShareSet{}))); err != nil {
 			return nil, err
 		}
 	}
@@ -163,6 +163,22 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID) (remains [
 	}
 	// An earlier erasure may have failed on the disk.
 	return remains, h.options.Store.GetKeyTable().Flush()
+}
+
+// omitProtected removes the statements that reject rows beyond their share length, while a restore protects the lost shares. The lost
+// history may have committed those rows after the child was stored. The cached map may be from before the restore.
+func (h *Holder) omitProtected(ctx context.Context, statements []keyrenewal.Statement) []keyrenewal.Statement {
+	rejectsFurtherRows := func(statement keyrenewal.Statement) bool {
+		stored, _ := h.options.Store.Stat(statement.ID)
+		return stored.Length > max(statement.ShareLength, h.generations.Stat(statement.ID, statement.Decision).Length)
+	}
+	if !slices.ContainsFunc(statements, rejectsFurtherRows) {
+		return statements
+	}
+	if clusterMap, err := callCatalog(ctx, h.options.Catalog.RefreshMap); err == nil && !clusterMap.HasProtectedShares {
+		return statements
+	}
+	return slices.DeleteFunc(statements, rejectsFurtherRows)
 }
 
 // SelectErasable returns those of ids, which have moved to placement, that this server may erase in all generations. For a segment with

@@ -262,6 +262,7 @@
 ## `restore`
 
 - [A backup from an abandoned history erased a locked version](restore/abandoned-backup-erases-locked-version.md)
+- [A restore after a drain and a renewal never found the files](restore/adoption-hides-moved-shares.md)
 - [A mutation of a blocked bucket waited for its whole timeout](restore/blocked-mutation-waits.md)
 - [A read of a blocked bucket waited for its whole timeout](restore/blocked-read-waits.md)
 - [A server rewrote a delete mark that it already had](restore/delete-mark-is-rewritten.md)

@@ -35,6 +35,6 @@ At that rate, 2 PB on 600 servers take 6 days. The scenario `renew-rows`, which 
 
 - **Raising k.** `Generation` has the dimension and the shift, and members refuse a plan that sets them.
 - **A liar is not named.** Leaving out each slot in turn handles one liar. Two in different slots can stall a placement, which the alert reports.
-- **The key table is in memory,** and is limited to 2 million shares per server. A cluster of 2 PB in parts of 0.4.0 must first be rewritten into extents.
+- **The key table is in memory,** and renewal is refused above 1 million shares per server, which [fill half of it](../reviews/renewal-code.md). A cluster of 2 PB in parts of 0.4.0 must first be rewritten into extents.
 - `--servers` selects the placements that the servers have now. `--retired-disks` covers the earlier ones.
 - The simulator does not renew, because its oracles read stores without a generation. The fault campaign does with `-renewals`.

@@ -24,6 +24,7 @@
 - [Check of the proofs](proof-check.md)
 - [Reads during a rebuild on a busy link](reads-during-rebuild.md)
 - [Check of the key relays](relay-check.md)
+- [Review of the code of renewal](renewal-code.md)
 - [A second proof of share renewal](renewal-proof.md)
 - [The gateway against ceph/s3-tests](s3-tests.md)
 - [Review of the tests and promises changed between 790e806 and ea30a13](test-review-2.md)

@@ -289,16 +289,23 @@ func (f *fixture) countCopies(shares map[segment.ID][][]byte, servers ...topolog
 
 // readTree concatenates the files below path. It skips those that their server removes meanwhile.
 func readTree(t *testing.T, files vfs.FS, path string) (contents []byte) {
+	for _, filePath := range listFilePaths(t, files, path) {
+		fileContents, _ := vfsfile.Read(files, filePath)
+		contents = append(contents, fileContents...)
+	}
+	return contents
+}
+
+func listFilePaths(t *testing.T, files vfs.FS, path string) (paths []string) {
 	if info, err := files.Stat(path); err != nil || !info.IsDir() {
-		contents, _ = vfsfile.Read(files, path)
-		return contents
+		return []string{path}
 	}
 	names, err := files.List(path)
 	require.NoError(t, err)
 	for _, name := range names {
-		contents = append(contents, readTree(t, files, files.PathJoin(path, name))...)
+		paths = append(paths, listFilePaths(t, files, files.PathJoin(path, name))...)
 	}
-	return contents
+	return paths
 }
 
 // recordStores makes monitorMargin follow the servers that run now. A stopped one counts with what it had at its end.
@@ -424,8 +431,14 @@ func (f *fixture) backUpCatalog() []byte {
 	return restoreFile.Bytes()
 }
 
-// restoreCatalog kills all servers, and starts them with the restore file in place of every catalog.
+// restoreCatalog is startRestoredCatalog, followed by the release of the lost shares.
 func (f *fixture) restoreCatalog(restoreFile []byte) {
+	f.startRestoredCatalog(restoreFile)
+	require.NoError(f.t, f.Session.Catalog.ReleaseLostShares(f.t.Context()))
+}
+
+// startRestoredCatalog kills all servers, and starts them with the restore file in place of every catalog.
+func (f *fixture) startRestoredCatalog(restoreFile []byte) {
 	f.Kill(clustertest.AllServers)
 	for _, id := range f.config.ListServers() {
 		files := f.GetDisk(id).GetFiles()
@@ -438,5 +451,4 @@ func (f *fixture) restoreCatalog(restoreFile []byte) {
 	f.recordStores()
 	f.Start(clustertest.AllServers)
 	f.WaitUntil(waitTimeout, "the restored catalog answers", func() bool { return f.Session.Catalog.AcceptLostCommits(f.t.Context()) == nil })
-	require.NoError(f.t, f.Session.Catalog.ReleaseLostShares(f.t.Context()))
 }

@@ -12,6 +12,10 @@ import (
 // MaxBatchLength is the largest number of segments in a batch or a DecideRequest. Client commits wait behind that log entry.
 const MaxBatchLength = 256
 
+// MaxServerShareCount is the largest number of shares per server at which a renewal may run. It fills half of the key table, because
+// a server with a full one can neither accept a decision, which repair needs, nor be the target of a move.
+const MaxServerShareCount = 1_000_000
+
 // Statement is the catalog's decision on a segment. Only ID is set for one that is not registered.
 type Statement struct {
 	ID          segment.ID           `cbor:"1,keyasint"`
@@ -60,7 +64,7 @@ type DecideRequest struct {
 	Choices []Choice `cbor:"3,keyasint,omitempty"`
 }
 
-// Choice selects the generation of a segment that still has the given sequence in the index and the given decision.
+// Choice selects the generation of a segment that still has the given sequence in the index and the given decision. The zero value selects nothing.
 type Choice struct {
 	_                        struct{} `cbor:",toarray"`
 	Sequence, DecisionNumber uint64

@@ -2,14 +2,17 @@ package service
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
@@ -21,7 +24,7 @@ const locatorProbeTimeout = 10 * time.Second
 // groupHolders holds, by group and then by position in a page, the share indexes that the group stores.
 type groupHolders map[topology.GroupID][]mrlrc.ShareSet
 
-// locateEntries probes placement for entries, and then all groups of the zones in which some entry lacks rank.
+// locateEntries selects the groups of each of entries from the holders of one generation.
 func (s *Service) locateEntries(ctx context.Context, placement *topology.Placement,
 	entries []catalog.IndexEntry) (locations []commands.SegmentLocation, merges []commands.SegmentMerge) {
 	locations = make([]commands.SegmentLocation, len(entries))
@@ -32,17 +35,11 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 	if summary == nil || len(entries) == 0 {
 		return locations, nil
 	}
-	// The highest placement ID cancels every moved-away statement that is still in transit.
-	request := survey.NewRequest(summary.Map.LastPlacementID, survey.ListPointers(entries))
-	config, holders := summary.Config, groupHolders{}
-	s.probeGroups(ctx, summary, placement.Groups, request, holders)
-	var otherGroups []topology.GroupID
-	for zone, group := range placement.Groups {
-		if slices.ContainsFunc(holders[group], func(shares mrlrc.ShareSet) bool { return shares.Count() < config.Shape.GroupSize-1 }) {
-			otherGroups = append(otherGroups, config.ListZoneGroups(zone)...)
-		}
+	config := summary.Config
+	holders, hasOtherDecision := s.findHolders(ctx, summary, placement, entries)
+	if hasOtherDecision {
+		holders, _ = s.findHolders(ctx, summary, placement, s.selectProbedGenerations(ctx, summary, placement, entries))
 	}
-	s.probeGroups(ctx, summary, slices.DeleteFunc(otherGroups, placement.HasGroup), request, holders)
 	for position, entry := range entries {
 		getShares := func(group topology.GroupID) (shares mrlrc.ShareSet) {
 			if probed := holders[group]; probed != nil {
@@ -60,23 +57,64 @@ func (s *Service) locateEntries(ctx context.Context, placement *topology.Placeme
 	return locations, merges
 }
 
+// findHolders probes placement for entries, and then all groups of the zones in which some entry lacks rank. hasOtherDecision is that of survey.Result.
+func (s *Service) findHolders(ctx context.Context, summary *state.Summary, placement *topology.Placement,
+	entries []catalog.IndexEntry) (_ groupHolders, hasOtherDecision bool) {
+	// The highest placement ID cancels every moved-away statement that is still in transit.
+	request := survey.NewRequest(summary.Map.LastPlacementID, survey.ListPointers(entries))
+	config, holders := summary.Config, groupHolders{}
+	hasOtherDecision = s.probeGroups(ctx, summary, placement.Groups, request, holders)
+	var otherGroups []topology.GroupID
+	for zone, group := range placement.Groups {
+		if slices.ContainsFunc(holders[group], func(shares mrlrc.ShareSet) bool { return shares.Count() < config.Shape.GroupSize-1 }) {
+			otherGroups = append(otherGroups, config.ListZoneGroups(zone)...)
+		}
+	}
+	return holders, s.probeGroups(ctx, summary, slices.DeleteFunc(otherGroups, placement.HasGroup), request, holders) || hasOtherDecision
+}
+
+// selectProbedGenerations returns a copy of entries whose decisions make every server answer for the generation that an adoption
+// would select. A group that the lost history has left may still store an older one. It asks all servers if placement lacks a quorum.
+func (s *Service) selectProbedGenerations(ctx context.Context, summary *state.Summary, placement *topology.Placement, entries []catalog.IndexEntry) []catalog.IndexEntry {
+	config, probed, statements := summary.Config, slices.Clone(entries), make([]keyrenewal.Statement, len(entries))
+	for position := range entries {
+		statements[position] = entries[position].MakeStatement(placement.ID)
+	}
+	for _, servers := range [][]topology.ServerID{placement.ListServers(config), config.ListServers()} {
+		holdings, _ := survey.FindGenerations(ctx, s.options.Client, selectLiveServers(summary.Map, servers), statements, locatorProbeTimeout)
+		hasQuorums := true
+		for position := range holdings {
+			selected, _ := holdings[position].SelectGeneration(config, &statements[position])
+			probed[position].Decision = segment.Decision{Number: math.MaxUint64, Generation: selected}
+			hasQuorums = hasQuorums && config.SatisfiesWriteRule(holdings[position].Find(selected).Holders, statements[position].Dimension)
+		}
+		if hasQuorums {
+			break
+		}
+	}
+	return probed
+}
+
+func selectLiveServers(clusterMap *topology.Map, servers []topology.ServerID) []topology.ServerID {
+	return slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return !clusterMap.GetServer(server).Up })
+}
+
 // probeGroups adds the answers of the live servers of groups to holders.
 func (s *Service) probeGroups(ctx context.Context, summary *state.Summary, groups []topology.GroupID,
-	request *shareapi.ProbeRequest, holders groupHolders) {
+	request *shareapi.ProbeRequest, holders groupHolders) (hasOtherDecision bool) {
 	results := make([]*survey.Result, len(groups))
 	var probes sync.WaitGroup
 	for position, group := range groups {
-		servers := slices.DeleteFunc(summary.Config.ListGroupServers(group), func(server topology.ServerID) bool {
-			return !summary.Map.GetServer(server).Up
-		})
+		servers := selectLiveServers(summary.Map, summary.Config.ListGroupServers(group))
 		probes.Go(func() {
 			results[position] = survey.ProbeServers(ctx, s.options.Client, summary.Config, servers, request, locatorProbeTimeout)
 		})
 	}
 	probes.Wait()
 	for position, group := range groups {
-		holders[group] = results[position].Holders
+		holders[group], hasOtherDecision = results[position].Holders, hasOtherDecision || results[position].HasOtherDecision
 	}
+	return hasOtherDecision
 }
 
 // selectGroups returns the groups at which a segment should be, or nil for current, and whether its shares there

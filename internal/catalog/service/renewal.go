@@ -3,7 +3,6 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
@@ -56,15 +55,17 @@ func (s *Service) prepareRenewal(ctx context.Context, peer *identity.Peer, mutat
 	if err != nil {
 		return err
 	}
-	servers := slices.DeleteFunc(survey.ListHolderServers(config, clusterMap, placement), func(server topology.ServerID) bool {
-		return !clusterMap.GetServer(server).Up
-	})
+	servers := selectLiveServers(clusterMap, survey.ListHolderServers(config, clusterMap, placement))
 	holdings, _ := survey.FindGenerations(ctx, s.options.Client, servers, statements, moveProbeTimeout)
 	request.Choices = make([]keyrenewal.Choice, len(statements))
 	for position := range statements {
-		choice := &request.Choices[position]
-		choice.Sequence, choice.DecisionNumber = sequences[position], statements[position].Decision.Number
-		choice.Generation, choice.IsRecovery = holdings[position].SelectGeneration(config, &statements[position])
+		statement := &statements[position]
+		selected, isRecovery := holdings[position].SelectGeneration(config, statement)
+		// Without rank k the choice stays zero. After a restore the shares may be in other groups, and a decision for an erased
+		// generation would supersede the holders' own, so that no probe finds them.
+		if !isRecovery || selected != statement.Decision.Generation {
+			request.Choices[position] = keyrenewal.Choice{Sequence: sequences[position], DecisionNumber: statement.Decision.Number, Generation: selected, IsRecovery: isRecovery}
+		}
 	}
 	return nil
 }

@@ -33,6 +33,15 @@ type surveyState struct {
 	nextRestartAt           time.Time
 	// hasEndedPass means that every entry up to followedSequence has been probed at some time.
 	hasEndedPass bool
+	// renewedAt is the placement's RenewedAt at the end of its last renewal.
+	renewedAt time.Duration
+}
+
+// observeRenewal restarts the pass at the end of the placement's renewal. A member that has missed its decisions reports no loss.
+func (s *surveyState) observeRenewal(totals catalog.PlacementTotals) {
+	if totals.DueCount == 0 && !totals.HasBatch && totals.RenewedAt != s.renewedAt {
+		s.renewedAt, s.needsRestart = totals.RenewedAt, true
+	}
 }
 
 func (s *surveyState) observeSequence(lastSequence uint64, now time.Time) {

@@ -81,6 +81,7 @@ func (s *Scheduler) refreshTasks(view membership.View) {
 		}
 		current.isSuspended = isSuspended
 		current.survey.needsRestart = current.survey.needsRestart || needsRestart
+		current.survey.observeRenewal(s.totals[source.ID])
 		current.survey.observeSequence(s.totals[source.ID].LastSequence, now)
 		tasks[key] = current
 	}

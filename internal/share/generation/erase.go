@@ -106,11 +106,13 @@ func (s Store) eraseChunk(statements []keyrenewal.Statement) error {
 			state.IsOriginalErased, erased = state.IsOriginalErased || r.hasOriginalKey, append(erased, r.rowFiles...)
 			if r.replacement != nil {
 				promoted = append(promoted, *r.replacement)
-			} else if r.hasOriginalKey {
+			}
+			if r.hasOriginalKey {
 				blankedIDs = append(blankedIDs, id)
 			}
 		}
-		return errors.Join(s.shares.PromoteRowFiles(promoted), s.shares.EraseRowFiles(erased...), s.shares.BlankKeyBlocks(blankedIDs))
+		// A promotion removes the replaced share's file without overwriting it.
+		return errors.Join(s.shares.BlankKeyBlocks(blankedIDs), s.shares.PromoteRowFiles(promoted), s.shares.EraseRowFiles(erased...))
 	})
 }
 

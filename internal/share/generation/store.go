@@ -54,6 +54,8 @@ type Share struct {
 	store.Info
 	// LacksKey means that the rows are stored, but not the generation's key block.
 	LacksKey bool
+	// HasOtherDecision means that Stat has described another generation than the requested one.
+	HasOtherDecision bool
 }
 
 func (s Store) describeShare(id segment.ID, stored *store.Info, state *keytable.State, generation segment.Generation) Share {
@@ -73,7 +75,9 @@ func (s Store) Stat(id segment.ID, decision segment.Decision) Share {
 	state := s.table.GetState(id)
 	defer state.Clear()
 	state.RaiseDecision(decision)
-	return s.describeShare(id, &stored, &state, state.Decision.Generation)
+	share := s.describeShare(id, &stored, &state, state.Decision.Generation)
+	share.HasOtherDecision = state.Decision.Generation != decision.Generation
+	return share
 }
 
 // GetDecision returns the highest decision that this server has accepted.

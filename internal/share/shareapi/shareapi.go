@@ -147,8 +147,8 @@ type ShareDetails struct {
 	IsOpen bool
 	// Position orders the shares of one server as they lie on its disk.
 	Position uint64
-	// LacksKey is not encoded; see ProbeResponse.LacksKey.
-	LacksKey bool `cbor:"-"`
+	// LacksKey and HasOtherDecision are not encoded; see ProbeResponse.
+	LacksKey, HasOtherDecision bool `cbor:"-"`
 }
 
 // ProbeResponse is what the server holds at the time of the request.
@@ -160,6 +160,8 @@ type ProbeResponse struct {
 	Unverified []byte `cbor:",omitempty"`
 	// LacksKey has the same bits for the shares that are not in Stored only because they lack the decided generation's key block.
 	LacksKey []byte `cbor:",omitempty"`
+	// HasOtherDecision means that some share is described in another generation than the request's, because of a higher decision.
+	HasOtherDecision bool `cbor:",omitempty"`
 	// Details is empty, or has an element for each segment.
 	Details []ShareDetails `cbor:",omitempty"`
 }
@@ -169,6 +171,7 @@ func NewProbeResponse(request *ProbeRequest, disk topology.DiskID, getDetails fu
 	response := &ProbeResponse{Disk: disk, Stored: make([]byte, (len(request.Segments)+7)/8)}
 	for index, id := range request.Segments {
 		details := getDetails(id, request.Decisions.Get(index))
+		response.HasOtherDecision = response.HasOtherDecision || details.HasOtherDecision
 		switch length := cmp.Or(request.GetLength(index), details.Length); {
 		case details.Length == 0 || details.Length < length:
 		case details.LacksKey:

@@ -50,7 +50,10 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 // GetShareDetails is generation.Store.Stat in the form of a probe's answer.
 func GetShareDetails(shares *store.Store, id segment.ID, decision segment.Decision) shareapi.ShareDetails {
 	share := generation.NewStore(shares).Stat(id, decision)
-	return shareapi.ShareDetails{Length: share.Length, VerifiedLength: share.VerifiedLength, IsOpen: share.IsOpen, Position: share.Generation, LacksKey: share.LacksKey}
+	return shareapi.ShareDetails{
+		Length: share.Length, VerifiedLength: share.VerifiedLength, IsOpen: share.IsOpen, Position: share.Generation,
+		LacksKey: share.LacksKey, HasOtherDecision: share.HasOtherDecision,
+	}
 }
 
 func (s *Service) handleListGenerations(_ context.Context, peer *identity.Peer, ids *[]segment.ID) (*[]shareapi.Generations, error) {
@@ -104,9 +107,10 @@ func (s *Service) handleReportCorrupt(ctx context.Context, peer *identity.Peer, 
 		return nil, err
 	}
 	s.reportCount.Add(1)
-	// A client of release 0.4.0 takes a share of another generation for a wrong one.
+	// A client of release 0.4.0 takes a share of another generation for a wrong one, and its report names the original one.
+	isAmbiguous := request.Generation.IsOriginal() && len(s.generations.ListGenerations(request.Segment).Held) > 1
 	if peer.CanAdminister(info.Descriptor.Bucket) && s.generations.GetDecision(request.Segment).Generation == request.Generation &&
-		info.RowHash == request.Generation.RowHash {
+		info.RowHash == request.Generation.RowHash && !isAmbiguous {
 		s.options.Store.DropCorrupt(request.Segment, fmt.Errorf("reported by %s", peer.Name))
 		return &struct{}{}, s.generations.MarkUnverified(request.Segment, request.Generation)
 	}

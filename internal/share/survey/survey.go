@@ -26,6 +26,8 @@ type Result struct {
 	Disks []topology.DiskID
 	// Failures holds the error of each probed server that did not answer.
 	Failures map[topology.ServerID]error
+	// HasOtherDecision is that of any response. The Holders of a segment may then be of several generations.
+	HasOtherDecision bool
 
 	// responses is indexed by share index.
 	responses []shareapi.ProbeResponse
@@ -98,6 +100,7 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 		return errcode.New(errcode.Stale, "server %s is not in configuration %d", call.Server, config.Serial)
 	}
 	r.Answered.Add(index)
+	r.HasOtherDecision = r.HasOtherDecision || response.HasOtherDecision
 	r.Disks[index], r.responses[index] = response.Disk, *response
 	for position := range r.Holders {
 		if response.IsStored(position) {

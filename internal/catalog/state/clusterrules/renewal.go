@@ -18,6 +18,9 @@ func (t *Rules) RequestRenewal(request *keyrenewal.RoundRequest) error {
 	if err := t.Cluster.Map.RequireFormat5("the renewal of shares"); err != nil {
 		return err
 	}
+	if err := t.checkShareCounts(); err != nil {
+		return err
+	}
 	t.startRound()
 	cluster, placementCount := t.EditCluster(), 0
 	isAll := request.RenewsRows && len(request.Servers) == 0 && !request.SelectsRetiredDisks
@@ -33,6 +36,24 @@ func (t *Rules) RequestRenewal(request *keyrenewal.RoundRequest) error {
 		}
 	}
 	t.AppendAudit(catalog.AuditRequestRenewal, "", "", fmt.Sprint("row_placement_count=", placementCount))
+	return nil
+}
+
+// checkShareCounts fails if the servers of some group have more than keyrenewal.MaxServerShareCount shares, counting those that are moving there.
+func (t *Rules) checkShareCounts() error {
+	shareCounts := map[topology.GroupID]int64{}
+	for _, placement := range t.Cluster.Map.Placements {
+		groups, segmentCount := slices.Clone(placement.Groups), t.GetPlacementTotals(placement.ID).SegmentCount
+		if successor := t.Cluster.Map.FindPlacement(placement.Successor); successor != nil {
+			groups = append(groups, slices.DeleteFunc(slices.Clone(successor.Groups), placement.HasGroup)...)
+		}
+		for _, group := range groups {
+			if shareCounts[group] += segmentCount; shareCounts[group] > keyrenewal.MaxServerShareCount {
+				return errcode.New(errcode.Precondition, "each server of group %s has at least %d shares, and the limit for a renewal is %d; "+
+					"add groups, or merge the parts of older files with coset rewrite", group, shareCounts[group], keyrenewal.MaxServerShareCount)
+			}
+		}
+	}
 	return nil
 }
 
@@ -145,6 +166,11 @@ func (t *Rules) StartRenewalBatch(request *keyrenewal.StartRequest) error {
 	}
 	if request.RenewsRows && t.Cluster.Map.HasProtectedShares {
 		return errcode.New(errcode.Stale, "no rows are renewed until release-lost-shares, because an extent may be longer than the restored catalog knows")
+	}
+	if len(request.Segments) > 0 {
+		if err := t.checkShareCounts(); err != nil {
+			return err
+		}
 	}
 	batch := &keyrenewal.Batch{Coordinator: *t.Request.Server, Groups: placement.Groups, RenewsRows: request.RenewsRows}
 	for position, id := range request.Segments {

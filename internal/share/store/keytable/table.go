@@ -18,6 +18,7 @@ import (
 )
 
 // MaxSlotCount limits the table to about 2 million shares, and 850 MB of memory. A share has two slots between renewals.
+// keyrenewal.MaxServerShareCount keeps half of them free.
 const MaxSlotCount = 4 << 20
 
 // Options configure Load.
