@@ -444,7 +444,8 @@ func (f *fixture) startRestoredCatalog(restoreFile []byte) {
 		files := f.GetDisk(id).GetFiles()
 		require.NoError(f.t, files.RemoveAll(files.PathJoin(clustertest.DataDirectory, consensus.DatabaseDirectoryName)))
 		if slices.Contains(f.config.InitialVoters, id) {
-			require.NoError(f.t, vfsfile.Replace(files, files.PathJoin(clustertest.DataDirectory, consensus.RestoreFileName), restoreFile))
+			// Under the race detector, a write to a memory file system overwrites its argument.
+			require.NoError(f.t, vfsfile.Replace(files, files.PathJoin(clustertest.DataDirectory, consensus.RestoreFileName), slices.Clone(restoreFile)))
 		}
 	}
 	f.Launch(clustertest.AllServers)
