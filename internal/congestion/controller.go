@@ -19,7 +19,10 @@ const (
 	// One round multiplies the limit by a factor from minFactor to maxFactor.
 	minFactor, maxFactor = 0.7, 1.25
 	// Until a queue has formed, the samples multiply the limit by startupFactor per round trip.
+	// Samples of the base do not, because they belong to no round that could detect the queue.
 	startupFactor = 3
+	// A round's increment is at most the limit over incrementDivisor. A larger one would cancel half of a small limit's decrease.
+	incrementDivisor = 12
 	// A queue of longQueueTargetCount targets makes the rounds slow, so one of them multiplies the limit by longQueueFactor.
 	longQueueTargetCount, longQueueFactor = 25, 0.4
 
@@ -171,7 +174,7 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 	isBaseSample := c.updateBase(sample)
 	if !c.settings.IsWindow {
 		c.base = min(c.drainedDelay, c.lowestDelay+max(c.maxForeignDelay, baseGrowthFactor*target))
-		if !c.hasQueued && c.isLimited && sample.Delay <= c.lowestDelay+target/2 && c.GetLimitAt(sample.StartTime) == c.limit {
+		if !isBaseSample && !c.hasQueued && c.isLimited && sample.Delay <= c.lowestDelay+target/2 && c.GetLimitAt(sample.StartTime) == c.limit {
 			factor := math.Pow(startupFactor, min(0.5, float64(interval)/float64(max(1, sample.Delay))))
 			c.limit, c.isLimited = min(c.settings.MaxLimit, c.limit*factor), false
 		}
@@ -183,7 +186,8 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 	if count := len(c.roundDelays); count >= roundSampleCount || count >= minSampleCount && now.Sub(c.roundStart) >= maxRoundDuration {
 		c.delay = selectQuantile(c.roundDelays, c.settings.Quantile)
 		if factor := c.getFactor(target, sample.ServiceTime); factor < 1 || c.isLimited {
-			c.limit = min(c.settings.MaxLimit, max(c.settings.MinLimit, c.limit*factor+math.Sqrt(c.limit*c.settings.Increment)))
+			increment := min(math.Sqrt(c.limit*c.settings.Increment), c.limit/incrementDivisor)
+			c.limit = min(c.settings.MaxLimit, max(c.settings.MinLimit, c.limit*factor+increment))
 		}
 		c.roundStart, c.roundDelays, c.isLimited = now, c.roundDelays[:0], false
 	}

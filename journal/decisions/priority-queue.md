@@ -39,7 +39,7 @@ Not built:
 ## The start
 
 A window began at 16 KiB, took 12 probes for its base, and then grew by 1.6 in every second round trip. That took 1.1 s per link, and the pads, the values and the check each paid it on their own links.
-It now begins at 64 KiB, and triples per round trip while the probes meet no queue.
+A first change began at 64 KiB, and tripled it per round trip while the probes met no queue.
 
 | A group on idle links, `-scenarios idle-group` | MB/s per target |
 |---|---|
@@ -48,6 +48,20 @@ It now begins at 64 KiB, and triples per round trip while the probes meet no que
 | **After: 206 MB** | 105 |
 
 A first window of 256 KiB put its own queue into the first base. Starting up again after 8 rounds without a queue changed nothing measurable.
+
+That start overshot on slow links. `TestRebuildLeavesTheLinksQueueShort` has links of 10 Mbit/s and a bound of 200 ms. Its first read crosses the links several times while the windows open.
+Traces showed windows of 100 to 200 KiB, where a round trip holds 14 KB. Leases that leave the link idle, such as those of handshakes, let a window grow without a queue.
+
+| Start; each row includes those above, from the third on | Runs | Longest read |
+|---|---|---|
+| Before (fca1962f) | 16 | 125 to 166 ms |
+| 64 KiB, tripling | 8 | 133 to 387 ms |
+| A link's window begins at 16 KiB | 8 | 97 to 253 ms |
+| A handshake counts 1 KiB, not 3 | 7 | 87 to 205 ms |
+| Requests of up to 3 KiB open no window, and the increment is at most a twelfth of it | 10 | 103 to 170 ms |
+| **It grows only after the base's samples, and only while deliveries reach half of it (kept)** | 36 | 75 to 117 ms |
+
+Ending the start at the first one or two delayed probes left runs of over 200 ms, and left fast or jittery links underused.
 
 ## Zones that share a link
 

@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -14,8 +15,11 @@ const (
 	maxWindowBytes          = 1 << 30
 	// With a quarter of windowIncrementBytes, chance divides a link between two zones as unevenly as 1 to 3.
 	windowIncrementBytes = 1 << 10
-	// A window starts at initialFragmentCount of the smallest fragments.
-	initialFragmentCount = 4
+	// A machine's window starts at initialMachineWindowBytes. A link's starts at one fragment: the windows of all zones open together,
+	// and no round lowers them before the base is known. Four windows of 64 KiB would queue for 200 ms at 10 Mbit/s.
+	initialMachineWindowBytes = 4 * minMachineFragmentBytes
+	// A delayed request of at most maxNonLimitingBytes, such as a few handshakes, does not let a window grow: it says nothing about fragments.
+	maxNonLimitingBytes = 3 * handshakeBytes
 	// A read takes at least one round trip between zones. A link's queue may add that over linkTargetDivisor, and a machine's that over
 	// machineTargetDivisor, because a read can do without one server of each group.
 	linkTargetDivisor, machineTargetDivisor = 10, 5
@@ -66,23 +70,26 @@ type windowPolicy struct {
 	meanInFlightBytes float64
 	// hostBytes has the bytes in flight of each host that has any.
 	hostBytes map[string]int
+	// recentDeliveredBytes is the result of getRecentDeliveredBytes at lastDeliveryAt.
+	recentDeliveredBytes float64
+	lastDeliveryAt       time.Time
 	// holdTime is the mean time from a grant to its release.
 	holdTime                                             time.Duration
 	nextGrantAt, lastProbeAt, lastClientAt, lastUrgentAt time.Time
 }
 
-func newWindowPolicy(minFragmentBytes int, minFragmentCount, quantile float64) *windowPolicy {
+func newWindowPolicy(minFragmentBytes int, minFragmentCount, initialWindowBytes, quantile float64) *windowPolicy {
 	return &windowPolicy{
 		controller: congestion.New(congestion.Settings{
 			MinLimit: minFragmentCount * float64(minFragmentBytes), MaxLimit: maxWindowBytes, Quantile: quantile,
-			Increment: windowIncrementBytes, InitialLimit: initialFragmentCount * float64(minFragmentBytes),
+			Increment: windowIncrementBytes, InitialLimit: initialWindowBytes,
 		}),
 		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hostBytes: map[string]int{},
 	}
 }
 
 func newLinkPolicy() *windowPolicy {
-	p := newWindowPolicy(minLinkFragmentBytes, 1, linkQuantile)
+	p := newWindowPolicy(minLinkFragmentBytes, 1, minLinkFragmentBytes, linkQuantile)
 	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
 	return p
 }
@@ -96,7 +103,7 @@ func newMarkedLinkPolicy() *windowPolicy {
 
 func newMachinePolicy(getTarget func() time.Duration) *windowPolicy {
 	// With one fragment at a time, a machine would be idle whenever its receiver is busy.
-	p := newWindowPolicy(minMachineFragmentBytes, 2, machineQuantile)
+	p := newWindowPolicy(minMachineFragmentBytes, 2, initialMachineWindowBytes, machineQuantile)
 	p.getTarget = getTarget
 	return p
 }
@@ -147,7 +154,8 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 		retryAt = p.leases[0].grantedAt.Add(leaseTimeout)
 	}
 	if now.Before(retryAt) {
-		if load > limit/2 {
+		// A lease may wait for a connection and leave the link idle. So until the first queue, only deliveries let the window grow.
+		if load > limit/2 && byteCount > maxNonLimitingBytes && (p.controller.HasQueued() || p.getRecentDeliveredBytes(now) >= limit/2) {
 			p.controller.MarkLimited()
 		}
 		return grant{}, retryAt
@@ -164,6 +172,12 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 		p.lastProbeAt = now
 	}
 	return granted, time.Time{}
+}
+
+// getRecentDeliveredBytes returns the sum of the delivered bytes, which decays with a time constant of two round trips.
+func (p *windowPolicy) getRecentDeliveredBytes(now time.Time) float64 {
+	timeConstant := 2 * (p.controller.GetBase() + minLinkTarget)
+	return p.recentDeliveredBytes * math.Exp(-now.Sub(p.lastDeliveryAt).Seconds()/timeConstant.Seconds())
 }
 
 // isBusiest reports whether host has about the most bytes in flight. On a link with a queue for each host, only the probes of such a host
@@ -195,6 +209,7 @@ func (p *windowPolicy) releaseLease(now time.Time, release *releaseRequest) {
 	}
 	if position := slices.IndexFunc(p.leases, func(held lease) bool { return held.id == release.Lease }); position >= 0 {
 		if release.IsDelivered {
+			p.recentDeliveredBytes, p.lastDeliveryAt = p.getRecentDeliveredBytes(now)+float64(p.leases[position].byteCount), now
 			p.holdTime += (max(time.Microsecond, now.Sub(p.leases[position].grantedAt)) - p.holdTime) / holdSmoothing
 		}
 		p.removeLease(position)

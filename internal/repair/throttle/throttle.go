@@ -25,8 +25,9 @@ const (
 	clientIdleTimeout = 5 * time.Second
 	// serialFragmentBytes is what each of a group's servers may have in flight when all send to one. No sender's probes show that queue.
 	serialFragmentBytes = 64 << 10
-	// handshakeBytes is what a TLS handshake sends. A higher charge would let handshakes raise a window that fragments then overfill.
-	handshakeBytes = 3 << 10
+	// handshakeBytes is the mean that a TLS handshake has in flight: it sends 3 KiB, and holds its lease for about three round trips.
+	// A higher charge lets handshakes raise a window that fragments then overfill.
+	handshakeBytes = 1 << 10
 	// minMessageCostBytes is the part of a machine's window that the smallest message takes.
 	minMessageCostBytes = 16 << 10
 )
