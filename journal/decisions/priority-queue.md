@@ -45,7 +45,8 @@ A first change began at 64 KiB, and tripled it per round trip while the probes m
 |---|---|
 | Before: 103 MB; 257 MB | 33; 64 |
 | No throttle: 103 MB | 119 |
-| **After: 206 MB** | 105 |
+| With that change: 206 MB | 105 |
+| **With the slower start below (kept): 206 MB, one run** | 75 |
 
 A first window of 256 KiB put its own queue into the first base. Starting up again after 8 rounds without a queue changed nothing measurable.
 
