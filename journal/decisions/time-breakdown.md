@@ -72,7 +72,7 @@ placements of their own, none had filled. At 2 million files the spread vanishes
 Three questions need the full size again. Does a group plus 2 rebuild, now that a server stays within one memory limit? What limits a server's rebuild without the old throttle? And do 9,000 clients reach 2,660
 operations/s from a cold start, if their machines have the [300 cores that the handshakes need](many-clients.md)? One machine's 32 cores can answer none of them.
 
-The code is that of 9692012. Each group had 8 cores, and the 20 gateways 4 each as before. Then 45 machines of 8 cores ran the 9,000 clients, with the lost group still down. The median machine lost 4 to 14% of its time to
+The code is that of 9692012; the throttle's start [became slower](priority-queue.md) afterwards. Each group had 8 cores, and the 20 gateways 4 each as before. Then 45 machines of 8 cores ran the 9,000 clients, with the lost group still down. The median machine lost 4 to 14% of its time to
 the hypervisor, and the worst 64%. It is one run.
 
 | Phase | Time; limit | Half; 90%; last | Requests: p50; p99 | Until the 90%: computing; disks; sending, per median machine | Waiting for | Why the last were last |
@@ -98,3 +98,9 @@ not give 2,660 operations/s.
 | A server's rebuild runs at 22 MB/s | Senders wait in the pacer, and the tunnel carried 5.7 GB, mostly the lanes' symbols from other machines. Cores and disks are a third busy |
 | A group's rebuild runs at about 70 MB/s in all | Steps wait in the throttle while links carry 0.15 Gbit/s per machine. The tunnel's delay varies with stolen time, which the controller may take for a queue; the metric of the limit was not recorded |
 | 2,660 operations/s from a cold start | The earlier guess, the clients' cores, was incomplete: with 360 they are 43% busy. Requests pile up on the voters without a bound, and are not refused. Which requests they are was not recorded |
+
+## On one machine against 790e806
+
+`make bench-disks FLAGS='-files 10 -scenarios main,idle-server'` on 32 vCPUs, in three alternating runs. [The manual](../../docs/benchmarks.md#hard-disks) has the figures of d33e477a. In its third run the
+virtual CPUs waited 651 s for their host, against at most 110 s in the others, and most of its worst values are from that run. Before the readahead followed the page cache and a range became one batch, at fca1962,
+the mix read 849 MB/s with a median of 2.7 s, cold ranges reached 70 per second, and a server was rebuilt at 29 MB/s. These runs measure all changes together.

@@ -115,3 +115,17 @@ Seed 10 repaired too slowly there. It passes on 6 cores at aca94ab, in one run w
 The sweeps pass, and all four mutations are caught.
 
 In `TestLies`, after a group was rebuilt with six forged helpers, every read was refused.
+
+## With extents, lanes and spares
+
+The first run of `make faults` on fca1962 ran four seeds at a time, beside other work that saturated the machine. It was stopped after 40 minutes.
+
+| Part | Result |
+|---|---|
+| The mutation checks, the lies and the short campaigns | Passed |
+| Seeds 1, 10 and 13 | Passed |
+| Seeds 6, 16, 18 and 19 | Failed on [a bug of the campaign](../bugs/tests/campaign-probes-wrong-lengths.md), and showed [one of the planner](../bugs/catalog/splits-cause-each-other.md). With both fixed, 6 and 19 passed at 432f12fd; 16 and 18 have not run since |
+| Seed 11 | **Failed, and the cause is unknown.** After `lie:group+2`, 6 findings stayed for over 3 minutes. Two coordinators, each the author of a finding, logged no further pass, while the other three completed theirs without a finding. Ten repetitions of that fault passed on later code. A failed run now keeps every server's goroutines |
+| The other seeds | Not finished |
+
+No seed saw a wrong answer or a lost write. Seeds 1 to 100 of the simulation passed at 432f12fd, without its mutation checks.
