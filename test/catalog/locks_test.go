@@ -35,6 +35,9 @@ func (f *fixture) requireLocked(bucket, key string) {
 }
 
 func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores 90 servers twice")
+	}
 	runWithFixture(t, 6, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
 		reader := clienttest.OpenOnLab(t, f.NewLab(clustertest.LabOptions{Name: "lab", Grants: bucket + ":read"}), coset.Options{})
 		f.putObjects("old", "withdrawn")
