@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/filecheck"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -19,9 +20,12 @@ func (f *fixture) setRepairPaused(isPaused bool) {
 func (f *fixture) putWithoutServer(server string) {
 	f.setRepairPaused(true)
 	f.Kill(server)
-	for key, data := range clienttest.PutObjects(f.t, f.client, "degraded", 3, 30_000) {
+	writer := clienttest.Open(f.t, f.Cluster, coset.Options{})
+	for key, data := range clienttest.PutObjects(f.t, writer, "degraded", 3, 30_000) {
 		f.objects[key] = data
 	}
+	// An open client may still deliver a share to the restarted server.
+	require.NoError(f.t, writer.Close())
 	f.Start(server)
 }
 

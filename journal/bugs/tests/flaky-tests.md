@@ -63,3 +63,8 @@ first burst seemed to have met no queue. The startup then multiplied the window 
 | `TestAccessControl/operate` | 13 servers missed the 2 s timeout of `doctor`, which reported them as unreachable | `status`, `doctor` and the checks of fleet changes ask again, for 8 s, each server that timed out although the catalog lists it as up |
 | `TestHealthyCluster` | In real time under the race detector, 75 servers need more CPU time than they got in 2 minutes. With one shared core, two starts had not finished after 3 minutes | It runs in virtual time, with the same assertions. The gateway's tests still start clusters in real time |
 | `TestRepairTakesWhatReadersLeave` | It never failed. One case measures 1.29 against a bound of 1.3, and two runs with different `GOMAXPROCS` gave equal results in all 16 cases | None |
+
+## A share that reached a restarted server
+
+`TestStandbyPrimaryGetsItsSlotForUnreadableSegments` failed one CI run, and 7 of 24 repetitions, with 2 unreadable keys in place of 3. In each, the server that was to lack three shares had the first one. The test restarted it
+at once, while the writer was still open. The set-up now closes the writer first, and 40 of 40 repetitions passed. The assertions are unchanged.
