@@ -330,3 +330,7 @@ For a group of 50 TB those rates give the times below; multiply them by 1.8 for 
 
 At 100 Gbit/s that takes 0.6 cores on each of 585 servers. Each job must then end within 0.4 s, because the default `memory_limit` lets each of the 8 placements
 have 190 MB in progress. Raise the limit if the links stay idle.
+
+## The mix beside MinIO, at fca1962
+
+Three alternating runs gave 1.54 (1.32 to 1.57) times MinIO's rate, and 790e806 gave 0.58 (0.42 to 0.87). MinIO itself varied from 1,332 to 2,350 MB/s.
