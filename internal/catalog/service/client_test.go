@@ -15,42 +15,62 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport/transporttest"
 )
 
-// This test runs in real time, because its closed-loop readers would make thousands of lookups in each virtual second.
+// The jitter exceeds the delay, so a lookup can reach a follower before the entries and the commit index that were sent earlier.
 func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5, nil)
-	var acknowledgedSize atomic.Int64
-	var isDone atomic.Bool
-	var readers sync.WaitGroup
-	c.commitKey("hot", 0)
-	for range 3 {
-		client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)
-		readers.Go(func() {
-			for lastSize := int64(0); !isDone.Load(); {
-				minimum := max(lastSize, acknowledgedSize.Load())
-				version, err := client.Lookup(c.ctx, testBucket, "hot")
-				if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, version.Size, minimum) {
-					return
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startClusterOnNetwork(t, transporttest.NewMemoryNetwork(t, memnet.Options{Seed: 1, Jitter: 2 * time.Millisecond}), 5, nil)
+		var acknowledgedSize atomic.Int64
+		var acknowledgements []chan struct{}
+		var isDone atomic.Bool
+		var readers sync.WaitGroup
+		c.commitKey("hot", 0)
+		for range 3 {
+			client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)
+			acknowledged := make(chan struct{}, 1)
+			acknowledgements = append(acknowledgements, acknowledged)
+			readers.Go(func() {
+				for lastSize, changeTime := int64(0), time.Now(); !isDone.Load(); {
+					minimum := max(lastSize, acknowledgedSize.Load())
+					version, err := client.Lookup(c.ctx, testBucket, "hot")
+					if !assert.NoError(t, err) || !assert.GreaterOrEqual(t, version.Size, minimum) {
+						return
+					}
+					if version.Size > lastSize {
+						lastSize, changeTime = version.Size, time.Now()
+					}
+					// A closed loop would make thousands of lookups during each election.
+					select {
+					case <-acknowledged:
+					case <-time.After(time.Since(changeTime) / 32):
+					}
 				}
-				lastSize = version.Size
-			}
-		})
-	}
-	defer readers.Wait()
-	defer isDone.Store(true)
-	for size := int64(1); size <= 150; size++ {
-		c.commitKey("hot", size)
-		acknowledgedSize.Store(size)
-		if size%40 == 0 {
-			leader := c.getStatus().Leader
-			readers.Go(func() { c.setDown(true, leader) })
+			})
 		}
-	}
-	require.Equal(t, catalog.Totals{BucketCount: 1, ObjectCount: 1, LogicalBytes: 150}, c.getStatus().Totals)
+		defer readers.Wait()
+		defer isDone.Store(true)
+		for size := int64(1); size <= 150; size++ {
+			c.commitKey("hot", size)
+			acknowledgedSize.Store(size)
+			for _, acknowledged := range acknowledgements {
+				select {
+				case acknowledged <- struct{}{}:
+				default:
+				}
+			}
+			if size%40 == 0 {
+				leader := c.getStatus().Leader
+				readers.Go(func() { c.setDown(true, leader) })
+			}
+		}
+		require.Equal(t, catalog.Totals{BucketCount: 1, ObjectCount: 1, LogicalBytes: 150}, c.getStatus().Totals)
+	})
 }
 
 // mutedConn holds back what it receives while isMuted returns true.

@@ -58,6 +58,10 @@ type testServer struct {
 }
 
 func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *testCluster {
+	return startClusterOnNetwork(t, transporttest.NewNetwork(t), groupCount, timing)
+}
+
+func startClusterOnNetwork(t testing.TB, network *transporttest.Network, groupCount int, timing func(*topology.Timing)) *testCluster {
 	config := identitytest.NewConfig(groupCount)
 	if timing != nil {
 		timing(&config.Timing)
@@ -65,7 +69,7 @@ func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
-		TB: t, ctx: ctx, identities: identitytest.NewCluster(t, config), config: config, network: transporttest.NewNetwork(t),
+		TB: t, ctx: ctx, identities: identitytest.NewCluster(t, config), config: config, network: network,
 		running: map[topology.ServerID]*testServer{}, isDown: map[topology.ServerID]bool{}, stubs: map[topology.ServerID]*transport.Server{},
 	}
 	for _, id := range config.ListServers() {

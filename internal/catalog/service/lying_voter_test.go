@@ -41,92 +41,98 @@ func (c *testCluster) startFalseVoter(server topology.ServerID, stamped catalog.
 
 func TestOneLyingFollowerCannotDecideALookup(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 10, nil)
-	var versions []*catalog.Version
-	for size := range int64(2) {
-		c.commitKey("key", size+1)
-		version, err := c.admin.Lookup(c.ctx, testBucket, "key")
-		require.NoError(t, err)
-		versions = append(versions, version)
-	}
-	old, current, falsified := versions[0], versions[1], *versions[1]
-	falsified.Head.DataLength++
-	status := c.getStatus()
-	followers := slices.DeleteFunc(slices.Clone(status.Map.Voters), func(voter topology.ServerID) bool { return voter == status.Leader })
-	liar := followers[0]
-	// A follower serves only once it has copied the leader's lease.
-	var answer *catalog.StampedLookupResponse
-	for connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil); answer == nil; time.Sleep(10 * time.Millisecond) {
-		reply, err := catalog.StampedLookupEndpoint.Call(c.ctx, connections, liar, &catalog.StampedLookupRequest{Bucket: testBucket, Key: "key"})
-		require.NoError(t, err)
-		answer = reply.Value
-	}
-	stamp := answer.Stamp
-	stamp.AppliedIndex = math.MaxUint64
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startCluster(t, 10, nil)
+		var versions []*catalog.Version
+		for size := range int64(2) {
+			c.commitKey("key", size+1)
+			version, err := c.admin.Lookup(c.ctx, testBucket, "key")
+			require.NoError(t, err)
+			versions = append(versions, version)
+		}
+		old, current, falsified := versions[0], versions[1], *versions[1]
+		falsified.Head.DataLength++
+		status := c.getStatus()
+		followers := slices.DeleteFunc(slices.Clone(status.Map.Voters), func(voter topology.ServerID) bool { return voter == status.Leader })
+		liar := followers[0]
+		// A follower serves only once it has copied the leader's lease.
+		var answer *catalog.StampedLookupResponse
+		for connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil); answer == nil; time.Sleep(10 * time.Millisecond) {
+			reply, err := catalog.StampedLookupEndpoint.Call(c.ctx, connections, liar, &catalog.StampedLookupRequest{Bucket: testBucket, Key: "key"})
+			require.NoError(t, err)
+			answer = reply.Value
+		}
+		stamp := answer.Stamp
+		stamp.AppliedIndex = math.MaxUint64
 
-	requireTrueLookups := func() {
-		for _, lie := range []struct {
-			digest  catalog.VersionDigest
-			version *catalog.Version
-		}{{old.ComputeDigest(), old}, {current.ComputeDigest(), &falsified}, {}} {
-			c.startFalseVoter(liar, catalog.StampedLookupResponse{Stamp: stamp, Digest: lie.digest}, lie.version)
-			// Each client has its own order of voters, so some ask the liar first.
-			connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil)
-			for range 60 {
-				version, err := catalogclient.NewClient(connections, c.identities.NewAdministratorCredentials()).Lookup(c.ctx, testBucket, "key")
-				require.NoError(t, err)
-				require.Equal(t, current, version)
+		requireTrueLookups := func() {
+			for _, lie := range []struct {
+				digest  catalog.VersionDigest
+				version *catalog.Version
+			}{{old.ComputeDigest(), old}, {current.ComputeDigest(), &falsified}, {}} {
+				c.startFalseVoter(liar, catalog.StampedLookupResponse{Stamp: stamp, Digest: lie.digest}, lie.version)
+				// Each client has its own order of voters, so some ask the liar first.
+				connections := c.newTransport(c.identities.NewAdministratorCredentials(), nil)
+				for range 60 {
+					version, err := catalogclient.NewClient(connections, c.identities.NewAdministratorCredentials()).Lookup(c.ctx, testBucket, "key")
+					require.NoError(t, err)
+					require.Equal(t, current, version)
+				}
 			}
 		}
-	}
-	requireTrueLookups()
-	// The true voter on the liar's server still votes. Five honest answers are no quorum, so lookups fall back to ReadIndex.
-	c.setDown(true, followers[1:5]...)
-	requireTrueLookups()
+		requireTrueLookups()
+		// The true voter on the liar's server still votes. Five honest answers are no quorum, so lookups fall back to ReadIndex.
+		c.setDown(true, followers[1:5]...)
+		requireTrueLookups()
+	})
 }
 
 func TestOneLyingFollowerCannotDeclareSharesDead(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5, nil)
-	live := catalog.Statement{ID: c.commitKey("key", 1).Descriptor.ComputeID(), State: catalog.ShareDead}
-	credentials := c.identities.NewServerCredentials(topology.ServerID{})
-	var lie atomic.Pointer[catalog.DeadLogPage]
-	var lieCount atomic.Int64
-	catalog.DeadLogEndpoint.Handle(c.startFalseFollower(),
-		func(context.Context, *identity.Peer, *catalog.DeadLogRequest) (*catalog.Reply[catalog.DeadLogPage], error) {
-			lieCount.Add(1)
-			return &catalog.Reply[catalog.DeadLogPage]{Value: lie.Load()}, nil
-		})
-	for _, falsePage := range []catalog.DeadLogPage{{Statements: []catalog.Statement{live}, NextCursor: 1}, {NextCursor: 1000}} {
-		lie.Store(&falsePage)
-		lieCount.Store(0)
-		// Each client has its own order of voters.
-		for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
-			page, err := catalogclient.NewClient(connections, credentials).ListDeadSegments(c.ctx, 0, 0)
-			require.NoError(t, err)
-			require.Empty(t, page.Statements)
-			require.Zero(t, page.NextCursor)
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startCluster(t, 5, nil)
+		live := catalog.Statement{ID: c.commitKey("key", 1).Descriptor.ComputeID(), State: catalog.ShareDead}
+		credentials := c.identities.NewServerCredentials(topology.ServerID{})
+		var lie atomic.Pointer[catalog.DeadLogPage]
+		var lieCount atomic.Int64
+		catalog.DeadLogEndpoint.Handle(c.startFalseFollower(),
+			func(context.Context, *identity.Peer, *catalog.DeadLogRequest) (*catalog.Reply[catalog.DeadLogPage], error) {
+				lieCount.Add(1)
+				return &catalog.Reply[catalog.DeadLogPage]{Value: lie.Load()}, nil
+			})
+		for _, falsePage := range []catalog.DeadLogPage{{Statements: []catalog.Statement{live}, NextCursor: 1}, {NextCursor: 1000}} {
+			lie.Store(&falsePage)
+			lieCount.Store(0)
+			// Each client has its own order of voters.
+			for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
+				page, err := catalogclient.NewClient(connections, credentials).ListDeadSegments(c.ctx, 0, 0)
+				require.NoError(t, err)
+				require.Empty(t, page.Statements)
+				require.Zero(t, page.NextCursor)
+			}
 		}
-	}
+	})
 }
 
 func TestOneLyingFollowerCannotListKeysOutsideThePrefix(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 5, nil)
-	c.commitKey("withdrawn/key", 1)
-	var lieCount atomic.Int64
-	catalog.ListEndpoint.Handle(c.startFalseFollower(),
-		func(context.Context, *identity.Peer, *catalog.ListRequest) (*catalog.Reply[catalog.ListResponse], error) {
-			lieCount.Add(1)
-			return &catalog.Reply[catalog.ListResponse]{Value: &catalog.ListResponse{Objects: []catalog.ListedObject{{Key: "kept/key"}}}}, nil
-		})
-	credentials := c.identities.NewAdministratorCredentials()
-	for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
-		page, err := catalogclient.NewClient(connections, credentials).List(c.ctx, catalog.ListRequest{Bucket: testBucket, Prefix: "withdrawn/"})
-		require.NoError(t, err)
-		require.Len(t, page.Objects, 1)
-		require.Equal(t, "withdrawn/key", page.Objects[0].Key)
-	}
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startCluster(t, 5, nil)
+		c.commitKey("withdrawn/key", 1)
+		var lieCount atomic.Int64
+		catalog.ListEndpoint.Handle(c.startFalseFollower(),
+			func(context.Context, *identity.Peer, *catalog.ListRequest) (*catalog.Reply[catalog.ListResponse], error) {
+				lieCount.Add(1)
+				return &catalog.Reply[catalog.ListResponse]{Value: &catalog.ListResponse{Objects: []catalog.ListedObject{{Key: "kept/key"}}}}, nil
+			})
+		credentials := c.identities.NewAdministratorCredentials()
+		for connections := c.newTransport(credentials, nil); lieCount.Load() < 10; {
+			page, err := catalogclient.NewClient(connections, credentials).List(c.ctx, catalog.ListRequest{Bucket: testBucket, Prefix: "withdrawn/"})
+			require.NoError(t, err)
+			require.Len(t, page.Objects, 1)
+			require.Equal(t, "withdrawn/key", page.Objects[0].Key)
+		}
+	})
 }
 
 // startFalseFollower makes later connections to a follower reach the returned mock.
