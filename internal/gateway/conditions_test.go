@@ -9,6 +9,7 @@ import (
 )
 
 func TestDateDetectsWriteInSameSecond(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		for _, key := range []string{"overwritten", "deleted", "enabled", "marked", "destroyed", "promoted"} {
 			if key == "enabled" {
@@ -47,6 +48,7 @@ func TestDateDetectsWriteInSameSecond(t *testing.T) {
 }
 
 func TestVersionIsDatedAfterDeleteMarker(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.requireStatus(http.StatusOK, "PUT", "?versioning", formatVersioning("Enabled"))
 		upload := f.createUpload("key")

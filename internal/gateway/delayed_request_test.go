@@ -72,6 +72,7 @@ func survivesDelayedRequest(t *testing.T, cluster *clustertest.Cluster, delayed 
 }
 
 func TestRetransmittedRequestChangesNothing(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		for _, delayed := range []delayedRequest{
 			{method: http.MethodDelete}, {method: http.MethodPut, body: "abandoned"}, {method: http.MethodPut, body: "abandoned", isHeaderPrompt: true},
@@ -83,6 +84,7 @@ func TestRetransmittedRequestChangesNothing(t *testing.T) {
 }
 
 func TestDelayedRequestOnOpenConnection(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		for method, body := range map[string]string{http.MethodDelete: "", http.MethodPut: "abandoned"} {
 			assert.True(t, survivesDelayedRequest(t, cluster, delayedRequest{method: method, body: body, closeDelay: 3 * time.Second}), method)
@@ -91,6 +93,7 @@ func TestDelayedRequestOnOpenConnection(t *testing.T) {
 }
 
 func TestDelayedBodyOnOpenConnection(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		isIntact := survivesDelayedRequest(t, cluster, delayedRequest{method: http.MethodPut, body: "abandoned", isHeaderPrompt: true, closeDelay: 3 * time.Second})
 		assert.True(t, isIntact)

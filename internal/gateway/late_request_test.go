@@ -56,6 +56,7 @@ func (f *fixture) newSender(request *http.Request) func(isLast bool) int {
 }
 
 func TestLateRequestIsRefusedOnlyAfterChangeOfItsKey(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("deleted", nil)
 		f.putObject("unchanged", nil)
@@ -94,6 +95,7 @@ func (f *fixture) sendEquallyLateRequests(keys ...string) (statuses []int) {
 }
 
 func TestEquallyLateAttemptsAreRefused(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		require.Equal(f, []int{http.StatusServiceUnavailable, http.StatusServiceUnavailable}, f.sendEquallyLateRequests("key", "key"))
 		f.requireContents("key", []byte("newer"))
@@ -101,12 +103,14 @@ func TestEquallyLateAttemptsAreRefused(t *testing.T) {
 }
 
 func TestConstantProxyDelayIsNoClockOffset(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		require.Equal(f, []int{http.StatusNoContent, http.StatusServiceUnavailable}, f.sendEquallyLateRequests("other", "key"))
 	})
 }
 
 func TestSlowClockDelaysOnlyTheNextChangeOfAKey(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		const clockLag = 10 * time.Second
 		first, second, other := f.signRequest("PUT", "key", nil), f.signRequest("PUT", "key", nil), f.signRequest("PUT", "other", nil)
@@ -119,6 +123,7 @@ func TestSlowClockDelaysOnlyTheNextChangeOfAKey(t *testing.T) {
 }
 
 func TestLatePutDoesNotUndoAPurge(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		for _, delay := range []time.Duration{0, 5 * time.Second} {
 			f.putObject("p1/stored", nil)
@@ -147,6 +152,7 @@ func TestLatePutDoesNotUndoAPurge(t *testing.T) {
 }
 
 func TestWriteOnlyGatewayRefusesLateRequestsAcrossLeaderChanges(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		client, lab := openClient(t, cluster, time.Minute), cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: clustertest.Bucket + ":write"})
 		runWithGateway(t, cluster, clienttest.OpenOnLab(t, lab, coset.Options{Timeout: time.Minute}), func(f *fixture) {
@@ -170,6 +176,7 @@ func TestWriteOnlyGatewayRefusesLateRequestsAcrossLeaderChanges(t *testing.T) {
 }
 
 func TestGatewayWritesOnlyAfterTheUpgradeHasEnded(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
 		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
 			require.Contains(t, f.requireStatus(http.StatusServiceUnavailable, "PUT", "key", nil).GetElement("Message"), "end-upgrade")
@@ -186,6 +193,7 @@ func TestGatewayWritesOnlyAfterTheUpgradeHasEnded(t *testing.T) {
 }
 
 func TestEveryLateAttemptOnOneConnectionIsRefused(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("key", nil)
 		for _, size := range []int{0, 1, 300 << 10} {
@@ -208,6 +216,7 @@ func TestEveryLateAttemptOnOneConnectionIsRefused(t *testing.T) {
 }
 
 func TestLateDeleteDoesNotUndoAWriteThatChangedNothing(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.bucket = "archive"
 		f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
@@ -232,6 +241,7 @@ func TestLateDeleteDoesNotUndoAWriteThatChangedNothing(t *testing.T) {
 }
 
 func TestSlowPutAfterDeleteSucceeds(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("key", nil)
 		f.requireStatus(http.StatusNoContent, "DELETE", "key", nil)

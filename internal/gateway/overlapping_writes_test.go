@@ -10,6 +10,7 @@ import (
 
 // With an earlier date, a machine that has downloaded the replaced version would upload it again.
 func TestUploadThatOverlapsAWriteIsDatedAfterIt(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		getLastModified := func(contents []byte) time.Time {
 			lastModified, err := http.ParseTime(f.requireContents("key", contents).Header.Get("Last-Modified"))

@@ -268,6 +268,7 @@ func checkUnpinnedRanges(f *fixture) {
 }
 
 func TestRangeIsRefusedAfterAnyPause(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		f.putObject("key", []byte("aaaa"))
 		reader := f.newSession()
@@ -301,6 +302,7 @@ func (f *fixture) presignURL(key string) func(byteRange string) gatewaytest.Resp
 }
 
 func TestPresignedURLIsPinnedByItsTime(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		// The session is older than every version, and writes them all.
 		for _, client := range []*fixture{f, f.newSession()} {
@@ -322,6 +324,7 @@ func TestPresignedURLIsPinnedByItsTime(t *testing.T) {
 }
 
 func TestPresignedURLFromClockThatIsAhead(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		checker := readpin.NewChecker(f.client)
 		startRead := func(pin readpin.Pin, clockOffset time.Duration) (time.Duration, error) {
@@ -346,6 +349,7 @@ func TestPresignedURLFromClockThatIsAhead(t *testing.T) {
 }
 
 func TestRangesDuringUpgrade(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
 		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
 			require.NoError(f, putWithLibrary(f, "key", "aaaa"))

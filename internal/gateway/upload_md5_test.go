@@ -27,6 +27,7 @@ func (f *fixture) assertMD5(key string, contents []byte) {
 }
 
 func TestMultipartUploadHasMD5OfItsListedParts(t *testing.T) {
+	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {
 		for _, expected := range []string{"ACGT", "AC", "GT", "TTGT", "ACGTNN"} {
 			upload := f.createUpload(expected)
@@ -84,6 +85,7 @@ func checkComputedMD5(f *fixture) {
 }
 
 func TestWriteOnlyMultipartUploadHasRightMD5(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		lab := cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: clustertest.Bucket + ":write"})
 		contents, digest := []byte("ACGT"), md5.Sum([]byte("ACGT"))
@@ -106,6 +108,7 @@ func TestWriteOnlyMultipartUploadHasRightMD5(t *testing.T) {
 }
 
 func TestMissingMD5IsComputedOnceAcrossAbandonedRequests(t *testing.T) {
+	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
 		contents := generateBytes(1, 12<<20)
 		_, err := openClient(t, cluster, time.Minute).Put(t.Context(), clustertest.Bucket, "key", bytes.NewReader(contents), coset.PutOptions{})

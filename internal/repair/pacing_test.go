@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/throttle"
@@ -27,24 +28,27 @@ func (f *fragmentingThrottle) AdmitWork(_ context.Context, work throttle.Work) (
 }
 
 func TestEverySymbolIsSentInAnAdmittedFragment(t *testing.T) {
-	var admitted fragmentingThrottle
-	var sentBytes atomic.Int64
-	fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{
-		AdjustParticipant: func(_ topology.ServerID, options *repair.Options) { options.Throttle = &admitted },
-		Tap: func(event transport.TapEvent) {
-			if !event.IsOutgoing || event.IsResponse || event.Method != repair.DeliverEndpoint.Method {
-				return
-			}
-			// A check's projections are smaller than the requests that start a job, and like those they bypass the throttle.
-			if delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header); delivery.Kind != repair.KindProjection {
-				sentBytes.Add(int64(len(event.Body)))
-			}
-		},
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		var admitted fragmentingThrottle
+		var sentBytes atomic.Int64
+		fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{
+			AdjustParticipant: func(_ topology.ServerID, options *repair.Options) { options.Throttle = &admitted },
+			Tap: func(event transport.TapEvent) {
+				if !event.IsOutgoing || event.IsResponse || event.Method != repair.DeliverEndpoint.Method {
+					return
+				}
+				// A check's projections are smaller than the requests that start a job, and like those they bypass the throttle.
+				if delivery, _ := repair.DeliverEndpoint.DecodeRequest(event.Header); delivery.Kind != repair.KindProjection {
+					sentBytes.Add(int64(len(event.Body)))
+				}
+			},
+		})
+		plan := newGlobalPlan(fleet.Config)
+		written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+		require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
+		require.NoError(t, fleet.CheckShares(plan.Targets, written))
+		require.Equal(t, admitted.sentBytes.Load(), sentBytes.Load())
+		require.Zero(t, admitted.openPermitCount.Load())
 	})
-	plan := newGlobalPlan(fleet.Config)
-	written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
-	require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, written)))
-	require.NoError(t, fleet.CheckShares(plan.Targets, written))
-	require.Equal(t, admitted.sentBytes.Load(), sentBytes.Load())
-	require.Zero(t, admitted.openPermitCount.Load())
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
@@ -35,34 +36,38 @@ func TestLargestJobs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("analyses hundreds of megabytes")
 	}
-	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
-	c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(2*(16<<10)*15, repair.MaxJobBytes))}
-	local := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
-	global := repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{})
-	require.Equal(t, []int{15, 15}, []int{len(local.Processors), len(global.Collectors)})
-	c.addAdversaries(
-		&adversary{name: "12 local processing nodes", servers: local.Processors[3:]},
-		&adversary{name: "11 local dealers and a processing node", servers: slices.Concat(local.Dealers[1:], local.Processors[14:])},
-		&adversary{name: "12 processing nodes of one group", servers: global.Processors[:12], seesBlinded: true},
-		&adversary{name: "12 dealers", servers: global.Dealers, seesBlinded: true},
-		&adversary{name: "12 collectors", servers: global.Collectors[3:]},
-		&adversary{name: "12 targets", servers: global.Targets[3:]},
-		&adversary{name: "4 dealers, 4 processing nodes and 4 collectors", servers: slices.Concat(global.Dealers[:4], global.Processors[:4], global.Collectors[4:8])})
-	c.keepsTranscripts = false
-	c.runDataJob(local)
-	c.runDataJob(global)
-	c.requireSecrecy()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
+		c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(2*(16<<10)*15, repair.MaxJobBytes))}
+		local := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
+		global := repairtest.AssignMostLanes(c.config, c.newGroupPlan(), repair.RoleOptions{})
+		require.Equal(t, []int{15, 15}, []int{len(local.Processors), len(global.Collectors)})
+		c.addAdversaries(
+			&adversary{name: "12 local processing nodes", servers: local.Processors[3:]},
+			&adversary{name: "11 local dealers and a processing node", servers: slices.Concat(local.Dealers[1:], local.Processors[14:])},
+			&adversary{name: "12 processing nodes of one group", servers: global.Processors[:12], seesBlinded: true},
+			&adversary{name: "12 dealers", servers: global.Dealers, seesBlinded: true},
+			&adversary{name: "12 collectors", servers: global.Collectors[3:]},
+			&adversary{name: "12 targets", servers: global.Targets[3:]},
+			&adversary{name: "4 dealers, 4 processing nodes and 4 collectors", servers: slices.Concat(global.Dealers[:4], global.Processors[:4], global.Collectors[4:8])})
+		c.keepsTranscripts = false
+		c.runDataJob(local)
+		c.runDataJob(global)
+		c.requireSecrecy()
+	})
 }
 
 // TestThirteenLanesRevealCiphertext demonstrates a stated limit: processing nodes need no dealer once they exceed the threshold.
 func TestThirteenLanesRevealCiphertext(t *testing.T) {
 	t.Parallel()
-	c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
-	c.batch = []*writtenSegment{c.storeRandomSegment(mostLanesDataBytes)}
-	plan := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
-	c.addAdversaries(&adversary{name: "13 processing nodes", servers: plan.Processors[:13]})
-	c.runDataJob(plan)
-	require.Equal(t, 2, c.measureLeakage()["13 processing nodes"])
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startFleet(t, identitytest.NewConfig(10), nil).newEncodedCampaign(12)
+		c.batch = []*writtenSegment{c.storeRandomSegment(mostLanesDataBytes)}
+		plan := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
+		c.addAdversaries(&adversary{name: "13 processing nodes", servers: plan.Processors[:13]})
+		c.runDataJob(plan)
+		require.Equal(t, 2, c.measureLeakage()["13 processing nodes"])
+	})
 }
 
 // storeRandomSegment stores a segment whose data blocks have dataLength bytes per share, at the placement of the batch.

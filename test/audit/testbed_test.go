@@ -107,7 +107,7 @@ func (b *testbed) getHolder(id topology.ServerID) *server.Server {
 	return b.cluster.GetServer(b.cluster.Session.Catalog.GetCachedMap().GetHolder(id))
 }
 
-// largeFleetSlots limits the fleets of the default code that run at once. Each makes 3,000 handshakes within a job's start timeout.
+// largeFleetSlots limits the fleets of the default code that run at once. Each makes 3,000 handshakes, which compete with the clusters in real time.
 var largeFleetSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/12))
 
 // startFleet starts repair participants and stores without a catalog, which allows any code parameters.

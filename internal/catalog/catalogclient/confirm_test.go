@@ -69,61 +69,69 @@ func TestOneVoterCannotForgeAStatement(t *testing.T) {
 		"refusal":   nil,
 	} {
 		t.Run(name, func(t *testing.T) {
-			client := startMockVoters(t, catalog.ClassifyEndpoint, 1, func(_ *catalog.ClassifyRequest, isLiar bool) (*[]catalog.Statement, error) {
-				switch {
-				case !isLiar:
-					return &expected, nil
-				case lie == nil:
-					return nil, errcode.ErrPermission
-				}
-				return &lie, nil
+			clustertest.RunBubble(t, func(t *testing.T) {
+				client := startMockVoters(t, catalog.ClassifyEndpoint, 1, func(_ *catalog.ClassifyRequest, isLiar bool) (*[]catalog.Statement, error) {
+					switch {
+					case !isLiar:
+						return &expected, nil
+					case lie == nil:
+						return nil, errcode.ErrPermission
+					}
+					return &lie, nil
+				})
+				statements, err := client.ClassifyShares(t.Context(), 0, []catalog.ShareReference{{ID: live.ID}, {ID: dead.ID}, {ID: moved.ID}})
+				require.NoError(t, err)
+				require.Equal(t, expected, statements)
 			})
-			statements, err := client.ClassifyShares(t.Context(), 0, []catalog.ShareReference{{ID: live.ID}, {ID: dead.ID}, {ID: moved.ID}})
-			require.NoError(t, err)
-			require.Equal(t, expected, statements)
 		})
 	}
 }
 
 func TestClassifySharesRejectsAStatementOnAnotherSegment(t *testing.T) {
-	client := startMockVoters(t, catalog.ClassifyEndpoint, 0, func(*catalog.ClassifyRequest, bool) (*[]catalog.Statement, error) {
-		return &[]catalog.Statement{{ID: segment.ID{2}, State: catalog.ShareDead}}, nil
+	clustertest.RunBubble(t, func(t *testing.T) {
+		client := startMockVoters(t, catalog.ClassifyEndpoint, 0, func(*catalog.ClassifyRequest, bool) (*[]catalog.Statement, error) {
+			return &[]catalog.Statement{{ID: segment.ID{2}, State: catalog.ShareDead}}, nil
+		})
+		statements, err := client.ClassifyShares(t.Context(), 0, []catalog.ShareReference{{ID: segment.ID{1}}})
+		require.ErrorIs(t, err, errcode.ErrCorrupt)
+		require.Empty(t, statements)
 	})
-	statements, err := client.ClassifyShares(t.Context(), 0, []catalog.ShareReference{{ID: segment.ID{1}}})
-	require.ErrorIs(t, err, errcode.ErrCorrupt)
-	require.Empty(t, statements)
 }
 
 func TestListPlacementSegmentsRejectsAPageOfAnotherRange(t *testing.T) {
-	client := startMockVoters(t, catalog.IndexEndpoint, 0, func(*catalog.IndexRequest, bool) (*catalog.IndexPage, error) {
-		return &catalog.IndexPage{Entries: []catalog.IndexEntry{{Sequence: 3}, {Sequence: 8}}}, nil
+	clustertest.RunBubble(t, func(t *testing.T) {
+		client := startMockVoters(t, catalog.IndexEndpoint, 0, func(*catalog.IndexRequest, bool) (*catalog.IndexPage, error) {
+			return &catalog.IndexPage{Entries: []catalog.IndexEntry{{Sequence: 3}, {Sequence: 8}}}, nil
+		})
+		_, err := client.ListPlacementSegments(t.Context(), 1, 2, 0)
+		require.NoError(t, err)
+		_, err = client.ListPlacementSegments(t.Context(), 1, 3, 0)
+		require.ErrorIs(t, err, errcode.ErrCorrupt)
 	})
-	_, err := client.ListPlacementSegments(t.Context(), 1, 2, 0)
-	require.NoError(t, err)
-	_, err = client.ListPlacementSegments(t.Context(), 1, 3, 0)
-	require.ErrorIs(t, err, errcode.ErrCorrupt)
 }
 
 func TestLookupByIDRejectsAnotherVersionFromTwoVoters(t *testing.T) {
-	newVersion := func(nonce byte) *catalog.Version {
-		version := new(catalog.Version)
-		version.Head.Descriptor.Nonce[0] = nonce
-		version.ID = catalog.GetTag(version.Head.Descriptor.ComputeID())
-		return version
-	}
-	expected, other, relabelled := newVersion(1), newVersion(2), newVersion(2)
-	relabelled.ID = expected.ID
-	for _, lie := range []*catalog.Version{other, relabelled} {
-		client := startMockVoters(t, catalog.LookupEndpoint, 2, func(_ *catalog.LookupRequest, isLiar bool) (*catalog.Version, error) {
-			if isLiar {
-				return lie, nil
-			}
-			return expected, nil
-		})
-		version, err := client.LookupVersion(t.Context(), catalog.LookupRequest{Bucket: "genomes", Key: "key", Version: &expected.ID})
-		require.NoError(t, err)
-		require.Equal(t, expected, version)
-	}
+	clustertest.RunBubble(t, func(t *testing.T) {
+		newVersion := func(nonce byte) *catalog.Version {
+			version := new(catalog.Version)
+			version.Head.Descriptor.Nonce[0] = nonce
+			version.ID = catalog.GetTag(version.Head.Descriptor.ComputeID())
+			return version
+		}
+		expected, other, relabelled := newVersion(1), newVersion(2), newVersion(2)
+		relabelled.ID = expected.ID
+		for _, lie := range []*catalog.Version{other, relabelled} {
+			client := startMockVoters(t, catalog.LookupEndpoint, 2, func(_ *catalog.LookupRequest, isLiar bool) (*catalog.Version, error) {
+				if isLiar {
+					return lie, nil
+				}
+				return expected, nil
+			})
+			version, err := client.LookupVersion(t.Context(), catalog.LookupRequest{Bucket: "genomes", Key: "key", Version: &expected.ID})
+			require.NoError(t, err)
+			require.Equal(t, expected, version)
+		}
+	})
 }
 
 // makePage returns the page of the sorted keys that request selects.
