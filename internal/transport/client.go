@@ -93,6 +93,9 @@ func NewClient(options ClientOptions) *Client {
 	return client
 }
 
+// GetCredentials returns ClientOptions.Credentials, whose configuration gives the servers' addresses and share indexes.
+func (c *Client) GetCredentials() *identity.Credentials { return c.options.Credentials }
+
 func dialTCP(ctx context.Context, _ topology.ServerID, address string) (net.Conn, error) {
 	return rawtcp.Dial(ctx, address)
 }

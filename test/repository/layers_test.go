@@ -63,7 +63,11 @@ func listProductFiles(t *testing.T) []string {
 		names = append(names, name)
 		return err
 	}))
-	return slices.DeleteFunc(names, func(name string) bool { return path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") })
+	return slices.DeleteFunc(names, func(name string) bool { return !isSourceFile(name) })
+}
+
+func isSourceFile(name string) bool {
+	return path.Ext(name) == ".go" && !strings.HasSuffix(name, "_test.go")
 }
 
 // isTestSupport reports whether a package, or a parent of it, is for tests, as clustertest and identitytest are.
