@@ -110,10 +110,24 @@ func TestSearch(t *testing.T) {
 
 var logLinePattern = regexp.MustCompile(`(?m)^time=.*`)
 
-// TestReplay requires two runs of each seed to log the same lines at the same virtual times.
 func TestReplay(t *testing.T) {
 	seeds := parseSeedsFlag(t)
+	newSearch(t, buildExecutable(t)).requireReplays(t, seeds)
+}
+
+// TestShortReplay is TestReplay on one seed with the smallest cluster and one episode.
+func TestShortReplay(t *testing.T) {
+	if testing.Short() {
+		t.Skip("builds the simulation with its own runtime")
+	}
+	t.Parallel()
 	s := newSearch(t, buildExecutable(t))
+	s.groupCount, s.episodeNames = 5, []string{"partition"}
+	s.requireReplays(t, []uint64{1})
+}
+
+// requireReplays requires two runs of each seed to log the same lines at the same virtual times.
+func (s *search) requireReplays(t *testing.T, seeds []uint64) {
 	var runs errgroup.Group
 	runs.SetLimit(*jobsFlag)
 	for _, seed := range seeds {
