@@ -7,19 +7,32 @@ GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)
 CORE_COUNT := $(shell nproc)
 # Most test packages start whole clusters, so few of them run at once on a small machine.
 PACKAGE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+REAL_TIME_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 7) / 8 )))
 # The short tests start no cluster of processes, and many of their packages use only one core.
 SHORT_PARALLELISM := $(shell echo $$(( $(CORE_COUNT) / 4 + 2 )))
 # Under the race detector, the bubbles of all packages share three quarters of the cores; see internal/clustertest/bubble.
-RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+RACE_PARALLELISM := $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
 # go test starts packages in the order of its arguments, so the slowest come first.
-SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli/object ./internal/filesync ./test/catalog ./test/compatibility ./test/renewal
-SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/library ./internal/repair/throttle ./internal/share/store ./internal/cli/object ./internal/filesync ./test/reads ./test/liars ./test/disks
+SLOW_PACKAGES := ./test/audit ./test/simulation ./test/faults ./test/operations ./test/liars ./internal/cli/object ./internal/filesync ./test/catalog ./test/compatibility ./test/renewal ./test/interop
+SLOW_RACE_PACKAGES := ./test/catalog ./internal/gateway ./test/audit ./test/library ./internal/repair/throttle ./internal/share/store ./internal/cli/object ./internal/filesync ./test/reads ./test/liars ./test/disks \
+	./internal/consensus ./internal/catalog/backup ./internal/catalog/state ./test/grants
 # The standard library's arithmetic for TLS handshakes is not instrumented. That would take 40% of a cluster's start.
 RACE_FLAGS := -race $(foreach package,mlkem edwards25519/... nistec/...,-gcflags=crypto/internal/fips140/$(package)=-race=false)
 # A cluster in one process needs 8 cores under the race detector. With fewer, it covers the packages that start none.
 RACE_PACKAGES := $(if $(shell [ $(CORE_COUNT) -ge 8 ] && echo all),$(SLOW_RACE_PACKAGES) ./...,$(addprefix ./internal/, \
 	bench buffer catalog catalog/catalogclient client/download/recovery client/memory client/transfer client/upload/writestate coding/entropy devcluster/netfault identity share/maintenance share/store transport wait))
 
+# A test in real time fails if it gets too little CPU time, and one in virtual time only takes longer. The packages whose tests
+# use real sockets, processes or timeouts therefore run by themselves, and all others at the lowest priority.
+REAL_TIME_PATTERN := clustertest\.Start\(t|devclustertest\.|NewLoopbackNetwork|net\.Listen(TCP)?\(
+REAL_TIME_PACKAGES = $(shell go list ./internal/buffer \
+	$$(grep -rlE --include '*_test.go' '$(REAL_TIME_PATTERN)' ./*_test.go ./internal ./test | sed 's|/[^/]*$$||'))
+selectRealTime = $(filter $(REAL_TIME_PACKAGES),$(shell go list $(1)))
+selectVirtualTime = $(filter-out $(REAL_TIME_PACKAGES),$(shell go list $(1)))
+# lint runs go vet. The timeout ends a package that hangs. On a slow machine, one of the lowest priority can last as long as all tests together.
+GO_TEST := go test -vet=off -timeout 80m
+
+.PHONY: test-real-time test-virtual-time race-real-time race-virtual-time
 .PHONY: build demo test test-all test-arm64 race lint check-generated bench
 
 build:
@@ -29,19 +42,28 @@ build:
 demo: build
 	go run ./test/demo -coset bin/coset
 
-# lint runs go vet.
 test:
-	go test -vet=off -short -p $(SHORT_PARALLELISM) -timeout 30m ./...
+	$(GO_TEST) -short -p $(SHORT_PARALLELISM) ./...
 
-test-all:
-	go test -p $(PACKAGE_PARALLELISM) -timeout 30m $(SLOW_PACKAGES) ./...
+test-all: test-real-time test-virtual-time
+
+test-real-time:
+	@$(GO_TEST) -p $(REAL_TIME_PARALLELISM) $(call selectRealTime,$(SLOW_PACKAGES) ./...)
+
+test-virtual-time:
+	@nice -n 19 $(GO_TEST) -p $(PACKAGE_PARALLELISM) $(call selectVirtualTime,$(SLOW_PACKAGES) ./...)
 
 # The arm64 kernel, and the code on top of it, under Debian's qemu-user.
 test-arm64:
 	GOARCH=arm64 go test -exec qemu-aarch64 -short ./internal/coding/gf64 ./internal/coding/mrlrc ./internal/coding/segment
 
-race:
-	CGO_ENABLED=1 go test $(RACE_FLAGS) -short -p $(RACE_PARALLELISM) -timeout 30m $(RACE_PACKAGES)
+race: race-real-time race-virtual-time
+
+race-real-time:
+	@CGO_ENABLED=1 $(GO_TEST) $(RACE_FLAGS) -short -p $(REAL_TIME_PARALLELISM) $(call selectRealTime,$(RACE_PACKAGES))
+
+race-virtual-time:
+	@CGO_ENABLED=1 nice -n 19 $(GO_TEST) $(RACE_FLAGS) -short -p $(RACE_PARALLELISM) $(call selectVirtualTime,$(RACE_PACKAGES))
 
 $(GOLANGCI_LINT):
 	GOBIN=$(CURDIR)/bin/tools go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
