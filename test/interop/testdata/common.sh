@@ -79,3 +79,12 @@ start_minio() {
 	export MC_HOST_old=http://operator:operator@$address
 	timeout 120 sh -c 'until mc mb old/genomes; do sleep 0.2; done'
 }
+
+# unmount_at_exit DIRECTORY
+unmount_at_exit() { trap "fusermount3 -uqz '$PWD/$1' || true; stop_jobs" EXIT; }
+
+# start_mount PATH DIRECTORY: mounts PATH for the rest of the script.
+start_mount() {
+	unmount_at_exit "$2"
+	read -r < <(coset mount "$1" "$2")
+}

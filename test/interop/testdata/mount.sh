@@ -1,0 +1,66 @@
+# Programs that need paths give the same results in a mount as on a local disk, while another client overwrites their inputs.
+# The caller may set during_run to a command that runs once meanwhile.
+bucket=mount-$$
+coset bucket create $bucket
+mkdir inputs mounted
+samtools view --no-PG -b -o inputs/sample.bam "$FIXTURES/sample.bam" chr1:1-200000
+samtools view --no-PG -b -o other.bam "$FIXTURES/sample.bam" chr2:1-100000
+cp "$FIXTURES/cohort.vcf.gz" inputs/
+cat >Snakefile <<'END'
+rule merge:
+    input: expand("counts/{contig}.txt", contig=["chr1", "chr2"])
+    output: "merged.txt"
+    shell: "cat {input} > {output}"
+
+rule count:
+    input: "results/sorted.bam"
+    output: temp("counts/{contig}.txt")
+    log: "logs/{contig}.log"
+    shell: "samtools view -c {input} {wildcards.contig} > {output} 2> {log}"
+END
+
+# run_programs DIRECTORY
+run_programs() (
+	cd "$1"
+	mkdir results
+	samtools view --no-PG -h inputs/sample.bam >results/sample.sam
+	samtools sort --no-PG -n -m 1M --threads 2 -o results/names.bam inputs/sample.bam
+	samtools sort --no-PG -o results/sorted.bam results/names.bam
+	samtools index results/sorted.bam
+	samtools view results/sorted.bam chr1:100000-101000 >results/region.sam
+	bcftools view --no-version -Oz -i 'QUAL>50' -o results/calls.vcf.gz inputs/cohort.vcf.gz
+	bcftools index results/calls.vcf.gz
+	bcftools view --no-version -r chr2:1000-9000 -o results/region.vcf results/calls.vcf.gz
+	tabix -f -p vcf results/calls.vcf.gz
+	tabix results/calls.vcf.gz chr1:1000-9000 >results/region.txt
+	cp -r inputs copied
+	rsync -a --whole-file inputs/ synced
+	snakemake --cores 2 --snakefile "$HOME/Snakefile"
+	snakemake --cores 2 --snakefile "$HOME/Snakefile" 2>&1 | grep 'Nothing to be done'
+)
+
+mkdir local
+cp -r inputs local/
+run_programs local
+
+coset put -r --min-age 0 inputs $bucket/inputs
+coset put other.bam $bucket/alternating.bam
+start_mount $bucket mounted
+# The inputs get new versions with the same contents. Those of alternating.bam differ.
+until test -e finished; do
+	coset put -r --min-age 0 inputs $bucket/inputs
+	coset put inputs/sample.bam $bucket/alternating.bam
+	coset put other.bam $bucket/alternating.bam
+done >/dev/null &
+overwriter=$!
+${during_run:-true} &
+disruptor=$!
+run_programs mounted
+wait $disruptor
+{ samtools view inputs/sample.bam | md5sum && samtools view other.bam | md5sum; } >expected.md5
+for _ in 1 2 3 4 5 6; do
+	samtools view mounted/alternating.bam | md5sum | grep -Ff expected.md5
+done
+touch finished
+wait $overwriter
+diff -r --exclude .snakemake --exclude alternating.bam local mounted
