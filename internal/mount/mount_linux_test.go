@@ -17,6 +17,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/mount/mounttest"
 )
 
 const bucket = "mounted"
@@ -99,11 +100,7 @@ func (f fixture) runScript(script string) string {
 }
 
 func TestMount(t *testing.T) {
-	device, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		t.Skipf("FUSE is unavailable: %v", err)
-	}
-	require.NoError(t, device.Close())
+	mounttest.SkipWithoutFUSE(t)
 	lab := clustertest.Start(t, clustertest.Options{}).Administrator
 	require.NoError(t, openClient(t, lab).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
 	for name, test := range map[string]func(fixture){

@@ -36,6 +36,13 @@ func newEdit(path, oldText, newText string) []overlay.Edit {
 	return []overlay.Edit{overlay.NewEdit("../../"+path, oldText, newText)}
 }
 
+// newTagMutant adds the field Label to the commit of a segment of tags. statement fills it, before the code in tags.go that starts with anchor.
+func newTagMutant(finding, anchor, statement string) mutant {
+	return mutant{tests: "TestCluster/other_bytes", finding: finding, isForShortForm: true, edits: slices.Concat(
+		newEdit("internal/catalog/object.go", "type WrittenSegment struct {", "type WrittenSegment struct { Label []byte"),
+		newEdit("tags.go", `"bytes"`, `"bytes"; "crypto/sha256"`), newEdit("tags.go", anchor, "_ = sha256.Size; "+statement+"\n"+anchor))}
+}
+
 const (
 	// zeroSource is an entropy source that a mutant declares. It still fails with its inner one, as the workload expects.
 	zeroSource = "type zeroSource struct{ inner entropy.Source }\nfunc (z zeroSource) Fill(p []byte) error { defer clear(p); return z.inner.Fill(p) }\n"
@@ -92,6 +99,10 @@ var mutants = map[string]mutant{
 	"the lanes above 12 repeat the pads": {tests: "TestLargestJobs", finding: unexplainedOrLeaked, isForShortForm: true,
 		edits: newEdit("internal/coding/mrlrc/pad.go", "row[c] = gf64.Mul(uint64(c), inverses[r^c])",
 			"if row[c] = gf64.Mul(uint64(c), inverses[r^c]); r >= 12 { row[c] = coefficients[(r-12)*dealerCount+c] }")},
+	"a change of tags names their values": newTagMutant(`Should be empty, but was \[\{\{`, "request.Tags, id = &written,",
+		`written.Label = []byte(tags["checksum"])`),
+	"the first tags of a version have a salted hash": newTagMutant(`Should be empty, but was \[".* in method`, "err := commit(ctx, &written)",
+		`id := written.Record.Descriptor.ComputeID(); hash := sha256.Sum256(append(id[:], tags["checksum"]...)); written.Label = hash[:]`),
 	"a report of a wrong share quotes the file": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("internal/share/shareapi/shareapi.go", "type ReportCorruptRequest struct {", "type ReportCorruptRequest struct { Expected []byte"),
 		newEdit("internal/client/download/segment_recovery.go", "\ts.reportWrongShares(servers, wrong, f.generation)\n", "\ts.reportWrongShares(servers, wrong, f.generation)\n"+

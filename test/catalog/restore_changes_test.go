@@ -5,8 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -37,5 +41,23 @@ func TestRestoreIsAGapAndLosesOnlyTheTagsThatChanged(t *testing.T) {
 		f.runCommand(0, "get", bucket+"/untagged", "-")
 		f.runCommand(0, "tag", "replace", bucket+"/untagged", "patient=17")
 		require.Equal(t, 3, strings.Count(f.runCommand(0, find...), "\n"))
+	})
+}
+
+func TestKnownBugRestoreLosesChangedTags(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: 5 * time.Second}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "put", "-", bucket+"/retagged", "--tag", "patient=17")
+		file := f.writeBackup()
+		f.runCommand(0, "tag", "set", bucket+"/retagged", "consent=GRU")
+		time.Sleep(15 * time.Second)
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.runCommand(0, "get", bucket+"/retagged", "-")
+
+		client := clienttest.Open(t, f.Cluster, coset.Options{Timeout: 3 * time.Second})
+		tags, _, err := client.GetTags(t.Context(), bucket, "retagged", coset.VersionID{})
+		knownbug.ExpectFailure(t, func(t assert.TestingT) {
+			assert.Equal(t, "17", tags["patient"], "the tag from before and after the backup is lost: %v", err)
+		})
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/gateway/signature"
+	"github.com/tinmoor/coset/internal/mount/mounttest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -61,9 +62,20 @@ func TestInterop(t *testing.T) {
 		})
 	})
 	// The withdrawal visits every bucket, so no other script runs meanwhile.
-	t.Run("docs", func(t *testing.T) { s.runScript(t, gateway, readDocumentedCommands(t, "../../docs/labs.md")) })
+	commands, mountCommands := readDocumentedCommands(t, "../../docs/labs.md")
+	t.Run("docs", func(t *testing.T) {
+		s.runScript(t, gateway, readScript(t, "labs")+commands+readScript(t, "labs-check"))
+		t.Run("mount", func(t *testing.T) {
+			mounttest.SkipWithoutFUSE(t)
+			s.runScript(t, gateway, "unmount_at_exit mounted\n"+mountCommands+readScript(t, "labs-mount-check"))
+		})
+	})
 	t.Run("group and 2 servers killed", func(t *testing.T) {
 		s.runScript(t, s.startGateway(t, "--no-cache"), readScript(t, "faults"))
+	})
+	t.Run("mount, with those servers dead", func(t *testing.T) {
+		mounttest.SkipWithoutFUSE(t)
+		s.runScript(t, gateway, readScript(t, "mount"))
 	})
 }
 
@@ -87,17 +99,20 @@ func readScript(t *testing.T, name string) string {
 	return string(script)
 }
 
-// readDocumentedCommands returns the sh blocks of a page, after the commands that create the files which they name.
-func readDocumentedCommands(t *testing.T, path string) string {
+// readDocumentedCommands returns the sh blocks of a page. mountCommands has those that need FUSE.
+func readDocumentedCommands(t *testing.T, path string) (commands, mountCommands string) {
 	page, err := os.ReadFile(path)
 	require.NoError(t, err)
-	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	require.NotEmpty(t, blocks)
-	script := readScript(t, "labs")
-	for _, block := range blocks {
-		script += block[1]
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(string(page), -1) {
+		if strings.Contains(block[1], "coset mount") {
+			mountCommands += block[1]
+		} else {
+			commands += block[1]
+		}
 	}
-	return script + readScript(t, "labs-check")
+	require.NotEmpty(t, commands)
+	require.NotEmpty(t, mountCommands)
+	return commands, mountCommands
 }
 
 func (s *suite) runScript(t *testing.T, gateway *gatewaytest.Process, script string) {

@@ -12,18 +12,20 @@ import (
 
 // programs maps each required program to arguments with which a working copy exits 0.
 var programs = map[string][]string{
-	"samtools": {"--version"},
-	"bcftools": {"--version"},
-	"tabix":    {"--version"},
-	"bgzip":    {"--version"},
-	"aws":      {"--version"},
-	"rclone":   {"version"},
-	"s3cmd":    {"--version"},
-	"s5cmd":    {"version"},
-	"minio":    {"--version"},
-	"mc":       {"admin", "--help"}, // Midnight Commander has that name too.
-	"openssl":  {"version"},
-	"python3":  {"-c", "import boto3; print('boto3', boto3.__version__)"},
+	"samtools":  {"--version"},
+	"bcftools":  {"--version"},
+	"tabix":     {"--version"},
+	"bgzip":     {"--version"},
+	"aws":       {"--version"},
+	"rclone":    {"version"},
+	"s3cmd":     {"--version"},
+	"s5cmd":     {"version"},
+	"minio":     {"--version"},
+	"mc":        {"admin", "--help"}, // Midnight Commander has that name too.
+	"rsync":     {"--version"},
+	"snakemake": {"--version"},
+	"openssl":   {"version"},
+	"python3":   {"-c", "import boto3; print('boto3', boto3.__version__)"},
 }
 
 // linkPrograms returns a directory with a wrapper for the first working copy of each program.
@@ -42,7 +44,7 @@ func linkPrograms(t *testing.T) string {
 	missing = append(missing, linkTools(t, directory)...)
 	if len(missing) > 0 {
 		skipUnlessRequired(t, "missing programs: %s\nOn Debian or Ubuntu, run .ci/install-programs, which needs micromamba for Arrow, s5cmd and MinIO. The others are in:\n"+
-			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl", strings.Join(missing, ", "))
+			"  apt-get install samtools bcftools tabix awscli python3-boto3 rclone s3cmd openssl fuse3 rsync snakemake", strings.Join(missing, ", "))
 	}
 	return directory
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -227,5 +228,54 @@ func TestCopyOfPurgedVersionFails(t *testing.T) {
 		require.ErrorIs(t, err, coset.ErrNotFound)
 		_, err = client.Stat(t.Context(), bucket, "late")
 		require.ErrorIs(t, err, coset.ErrNotFound)
+	})
+}
+
+// Each fault is injected at several points of a move. The move may fail, but exactly one key has the file, also after the retention.
+func TestMoveUnderFaultsLeavesExactlyOneName(t *testing.T) {
+	t.Parallel()
+	const retention, linkDelay = 5 * time.Second, 5 * time.Millisecond
+	clustertest.Run(t, clustertest.Options{Timing: topology.Timing{Retention: retention}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		lab := cluster.NewLab(clustertest.LabOptions{Grants: "genomes:read+write", Link: memnet.Link{Delay: linkDelay}})
+		client, observer := clienttest.OpenOnLab(t, lab, coset.Options{Timeout: 5 * time.Second}), openClient(t, cluster, coset.Options{})
+		key, data := "file", generateData(100_000, 1)
+		putData(t, client, key, data)
+		moveWithFault := func(faultDelay time.Duration, injectFault func(cancel context.CancelFunc)) (isMoved bool) {
+			source, err := client.OpenObject(t.Context(), bucket, key)
+			require.NoError(t, err)
+			defer source.Close()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			destination, result := key+"+", make(chan error, 1)
+			go func() {
+				_, err := client.Copy(ctx, source, bucket, destination, coset.CopyOptions{Move: true})
+				result <- err
+			}()
+			time.Sleep(faultDelay)
+			injectFault(cancel)
+			moveErr := <-result
+			time.Sleep(time.Second)
+			page, err := observer.List(t.Context(), bucket, coset.ListOptions{})
+			require.NoError(t, err)
+			require.Len(t, page.Objects, 1)
+			key = page.Objects[0].Key
+			require.True(t, moveErr != nil || key == destination, "an acknowledged move has not happened")
+			requireObjectData(t, observer, key, data)
+			return key == destination
+		}
+		outcomes := map[bool]int{}
+		for faultDelay := linkDelay / 2; faultDelay < 10*linkDelay; faultDelay += linkDelay {
+			outcomes[moveWithFault(faultDelay, func(cancel context.CancelFunc) { cancel() })]++
+			moveWithFault(faultDelay, func(context.CancelFunc) { lab.DropConnections() })
+		}
+		require.Len(t, outcomes, 2, "the cancellations must come both before and after the commit")
+		for faultDelay := 3 * linkDelay / 2; faultDelay < 10*linkDelay; faultDelay += 2 * linkDelay {
+			leader := cluster.WaitForLeader().String()
+			moveWithFault(faultDelay, func(context.CancelFunc) { cluster.CutPower(leader) })
+			cluster.Start(leader)
+		}
+		moveWithFault(linkDelay, func(context.CancelFunc) { cluster.Kill("g01") })
+		time.Sleep(4 * retention)
+		requireObjectData(t, openClient(t, cluster, coset.Options{}), key, data)
 	})
 }

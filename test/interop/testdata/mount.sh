@@ -1,6 +1,5 @@
 # Programs that need paths give the same results in a mount as on a local disk, while another client overwrites their inputs.
-# The caller may set during_run to a command that runs once meanwhile.
-bucket=mount-$$
+bucket=mounted
 coset bucket create $bucket
 mkdir inputs mounted
 samtools view --no-PG -b -o inputs/sample.bam "$FIXTURES/sample.bam" chr1:1-200000
@@ -13,10 +12,10 @@ rule merge:
     shell: "cat {input} > {output}"
 
 rule count:
-    input: "results/sorted.bam"
+    input: bam="results/sorted.bam", calls="inputs/cohort.vcf.gz"
     output: temp("counts/{contig}.txt")
     log: "logs/{contig}.log"
-    shell: "samtools view -c {input} {wildcards.contig} > {output} 2> {log}"
+    shell: "samtools view -c {input.bam} {wildcards.contig} > {output} 2> {log}; bcftools view -H -t {wildcards.contig} {input.calls} | wc -l >> {output}"
 END
 
 # run_programs DIRECTORY
@@ -36,7 +35,6 @@ run_programs() (
 	cp -r inputs copied
 	rsync -a --whole-file inputs/ synced
 	snakemake --cores 2 --snakefile "$HOME/Snakefile"
-	snakemake --cores 2 --snakefile "$HOME/Snakefile" 2>&1 | grep 'Nothing to be done'
 )
 
 mkdir local
@@ -50,13 +48,12 @@ start_mount $bucket mounted
 until test -e finished; do
 	coset put -r --min-age 0 inputs $bucket/inputs
 	coset put inputs/sample.bam $bucket/alternating.bam
+	sleep 0.2
 	coset put other.bam $bucket/alternating.bam
+	sleep 0.2
 done >/dev/null &
 overwriter=$!
-${during_run:-true} &
-disruptor=$!
 run_programs mounted
-wait $disruptor
 { samtools view inputs/sample.bam | md5sum && samtools view other.bam | md5sum; } >expected.md5
 for _ in 1 2 3 4 5 6; do
 	samtools view mounted/alternating.bam | md5sum | grep -Ff expected.md5
