@@ -112,6 +112,7 @@ func TestMount(t *testing.T) {
 		"descriptor follows its rename":    testDescriptorFollowsRename,
 		"append beside a reader":           testAppendBesideReader,
 		"killed writer stores nothing":     testKilledWriterStoresNothing,
+		"exec commits a closed descriptor": testExecCommitsClosedDescriptor,
 		"redirection commits once":         testRedirectionCommitsOnce,
 		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
 	} {
@@ -292,6 +293,11 @@ func testKilledWriterStoresNothing(f fixture) {
 	} {
 		require.Equal(f, expected, f.getStoredText(name), name)
 	}
+}
+
+func testExecCommitsClosedDescriptor(f fixture) {
+	f.runScript(`perl -e 'open(my $output, ">", "a") or die; syswrite($output, "complete"); exec("true")'`)
+	require.Equal(f, "complete", f.getStoredText("a"))
 }
 
 func testRedirectionCommitsOnce(f fixture) {

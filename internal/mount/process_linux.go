@@ -23,28 +23,37 @@ func getThreadID(ctx context.Context) uint32 {
 	return 0
 }
 
+func readStatus(threadID uint32) (procfs.ProcStatus, error) {
+	thread, err := procfs.NewProc(int(threadID))
+	if err != nil {
+		return procfs.ProcStatus{}, err
+	}
+	return thread.NewStatus()
+}
+
 // getProcessID returns threadID if /proc does not tell.
 func getProcessID(threadID uint32) uint32 {
-	if thread, err := procfs.NewProc(int(threadID)); err == nil {
-		if status, err := thread.NewStatus(); err == nil {
-			return uint32(status.TGID)
-		}
+	if status, err := readStatus(threadID); err == nil {
+		return uint32(status.TGID)
 	}
 	return threadID
 }
 
-// isKilled reports whether a signal is terminating the process of threadID. It is false if /proc does not tell.
-func isKilled(threadID uint32) bool {
+// isKilled reports whether a signal is terminating the process. It is false if /proc does not tell.
+func isKilled(processID uint32) bool {
+	// An exit frees the memory before it closes the files. Reading stat during an execve would deadlock, because that closes files under its lock.
+	if status, err := readStatus(processID); err != nil || status.VmSize > 0 {
+		return false
+	}
 	// proc_pid_stat(5) numbers the fields from 1. The second is a name in parentheses, which may contain any character.
-	const flagsIndex, exitCodeIndex, exitingFlag = 9 - 3, 52 - 3, 0x4
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", threadID))
+	const exitCodeIndex = 52 - 3
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= exitCodeIndex {
 		return false
 	}
-	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
 	exitCode, _ := strconv.ParseUint(fields[exitCodeIndex], 10, 32)
-	return flags&exitingFlag != 0 && syscall.WaitStatus(exitCode).Signaled()
+	return syscall.WaitStatus(exitCode).Signaled()
 }
 
 func (s *fileSystem) getPath(key string) string {
