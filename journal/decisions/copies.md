@@ -21,7 +21,9 @@ Renaming 2 GB moved 6.2 GB over the lab's link, and a withdrawal missed a rename
 A rename of 2 MB takes 41 to 47 KB in both directions, for each of the four layouts (`TestCopiesShareTheSegmentsOfEveryLayout`). The head grows by 23 bytes per appended part and 75 per stored one.
 On a local cluster, `coset mv` of 1 GB took 0.2 s, and its CopyObject with s5cmd 0.09 s.
 
-`TestSourcesLiveAsLongAsAnyUser` compares random copies, moves, deletes and purges with a model.
+For 2 GB that the AWS CLI stored in parts of 8 MiB, a new `coset mv` process sent 198 KB in each of three runs, with its 75 TLS handshakes.
+
+`TestMoveUnderFaultsLeavesExactlyOneName` cancels a move, drops its connections and cuts the leader's power, at several points each. `TestSourcesLiveAsLongAsAnyUser` compares random copies, moves, deletes and purges with a model.
 
 ## Wrong guesses
 

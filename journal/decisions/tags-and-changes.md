@@ -47,7 +47,9 @@ On 32 cores with a load average of 630 to 730 from other work, once each. The ti
 | `go test ./test/library -run '^$' -bench Watchers`: from the acknowledgement to the last of 1,000 watchers, over 20 writes | Median 150 ms, worst 1,080 ms | 1 s |
 | The leader's traffic in that run, with 1 watcher and with 1,000 | 141 and 253 kB/s | No growth |
 
-That growth is not explained. A watcher whose second follower is 400 ms late falls back to an audited query, which this load makes likely. In virtual time the audit records do not grow with the changes.
+A profile of the first shows 0.52 CPU-s per search, four fifths of it in `encoding/gob`, so the 2.7 s were load. A second run of the watchers, at a load average of 1,370, had a median of 194 ms and a worst of 532 ms.
+
+The leader's growth is not explained. A watcher whose second follower is 400 ms late falls back to an audited query, which this load makes likely. In virtual time the audit records do not grow with the changes.
 
 ## Wrong guesses
 
@@ -58,7 +60,7 @@ That growth is not explained. A watcher whose second follower is 400 ms late fal
 ## Not done
 
 - The first search for metadata reads every object's head, and a search with `--versions` lists the prefix each time.
-- A restore loses the tags of a version that was retagged or moved after the backup, and brings back a newer locked version without them. `admin check` does not read tags.
+- A restore loses the tags of a version that was retagged or moved after the backup (`TestKnownBugRestoreLosesChangedTags`): the old segment must be erased, and nothing but the lost catalog names the new one. It brings back a newer locked version without them. `admin check` does not read tags.
 - The log keeps the name of a purged key for up to 14 days, for labs with the `list` grant. An index keeps it until its next search.
 - No bucket tags, S3 notifications, `x-amz-expiration`, or rules with a date or size. A migration keeps neither old versions nor dates.
-- The fault campaign and the simulation have no client that tags or watches, and the audit has no mutant for tags.
+- The fault campaign and the simulation have no client that tags or watches.
