@@ -61,6 +61,8 @@ type Settings struct {
 	// IsWindow says that the limit is the bytes in flight on a link, and that each Sample has its Load. Such a load often lasts
 	// only seconds, so the base is the lowest recent delay, which is known at once, and the steps are larger.
 	IsWindow bool
+	// IgnoresPauses is for a link. The wait for a core also looks like a pause, so a machine's controller must count those.
+	IgnoresPauses bool
 }
 
 // Sample is the result of one request.
@@ -84,6 +86,7 @@ type Controller struct {
 	isLimited, hasQueued     bool
 	roundStart, lastSampleAt time.Time
 	roundDelays              []time.Duration
+	lastSample               Sample
 	// delay is that of the last round. emptyRoundCount counts the consecutive limited rounds with almost no queue.
 	delay           time.Duration
 	emptyRoundCount int
@@ -179,7 +182,8 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 			c.limit, c.isLimited = min(c.settings.MaxLimit, c.limit*factor), false
 		}
 	}
-	if isBaseSample || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
+	isPaused := c.settings.IgnoresPauses && c.discardPausedSamples(sample, target)
+	if isBaseSample || isPaused || sample.StartTime.Before(c.roundStart) || c.settings.IsWindow && !c.showsWindow(sample, target) {
 		return
 	}
 	c.roundDelays = append(c.roundDelays, sample.Delay)

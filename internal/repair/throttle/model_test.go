@@ -45,6 +45,8 @@ type linkModel struct {
 	isUrgent      bool
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
+	// machines has the hosts that pause, by index.
+	machines map[int]*pausingMachine
 
 	readRandom, noiseRandom, hostRandom *rand.Rand
 	now                                 time.Time
@@ -202,9 +204,9 @@ func (m *linkModel) sendFragment(host string, granted grant, onReleased func(*re
 	hostIndex, _ := strconv.Atoi(host)
 	release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
 	if granted.NeedsProbe {
-		m.transmitBytes(hostIndex, 0, func(roundTrip time.Duration) { release.RoundTrip = roundTrip + m.drawNoise() })
+		m.transmitBetweenPauses(hostIndex, 0, func(roundTrip time.Duration) { release.RoundTrip = roundTrip + m.drawNoise() })
 	}
-	m.transmitBytes(hostIndex, float64(granted.ByteCount), func(roundTrip time.Duration) {
+	m.transmitBetweenPauses(hostIndex, float64(granted.ByteCount), func(roundTrip time.Duration) {
 		release.ProbeAge = roundTrip
 		onReleased(release)
 	})

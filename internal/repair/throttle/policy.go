@@ -37,6 +37,8 @@ const (
 	// pacingGain is the rate of grants over that which the window sustains. timerAllowance is the time by which a grant may be early.
 	pacingGain     = 1.5
 	timerAllowance = 2 * time.Millisecond
+	// A fragment that covers the wait for its request has at most the window over maxGapDivisor.
+	maxGapDivisor = 4
 	// There are up to probesPerHold probes per mean hold time, at least minProbeInterval apart.
 	probesPerHold    = 8
 	minProbeInterval = 2 * time.Millisecond
@@ -74,22 +76,20 @@ type windowPolicy struct {
 	recentDeliveredBytes float64
 	lastDeliveryAt       time.Time
 	// holdTime is the mean time from a grant to its release.
-	holdTime                                             time.Duration
+	holdTime time.Duration
+	// partialGrantAt is the time of the last call of tryGrant if that granted a part of its request, and otherwise zero.
+	partialGrantAt                                       time.Time
 	nextGrantAt, lastProbeAt, lastClientAt, lastUrgentAt time.Time
 }
 
-func newWindowPolicy(minFragmentBytes int, minFragmentCount, initialWindowBytes, quantile float64) *windowPolicy {
-	return &windowPolicy{
-		controller: congestion.New(congestion.Settings{
-			MinLimit: minFragmentCount * float64(minFragmentBytes), MaxLimit: maxWindowBytes, Quantile: quantile,
-			Increment: windowIncrementBytes, InitialLimit: initialWindowBytes,
-		}),
-		minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hostBytes: map[string]int{},
-	}
+// newWindowPolicy completes settings with what all resources share.
+func newWindowPolicy(minFragmentBytes int, settings congestion.Settings) *windowPolicy {
+	settings.MaxLimit, settings.Increment = maxWindowBytes, windowIncrementBytes
+	return &windowPolicy{controller: congestion.New(settings), minFragmentBytes: minFragmentBytes, holdTime: minLinkTarget, hostBytes: map[string]int{}}
 }
 
 func newLinkPolicy() *windowPolicy {
-	p := newWindowPolicy(minLinkFragmentBytes, 1, minLinkFragmentBytes, linkQuantile)
+	p := newWindowPolicy(minLinkFragmentBytes, congestion.Settings{MinLimit: minLinkFragmentBytes, Quantile: linkQuantile, IgnoresPauses: true})
 	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
 	return p
 }
@@ -103,7 +103,7 @@ func newMarkedLinkPolicy() *windowPolicy {
 
 func newMachinePolicy(getTarget func() time.Duration) *windowPolicy {
 	// With one fragment at a time, a machine would be idle whenever its receiver is busy.
-	p := newWindowPolicy(minMachineFragmentBytes, 2, initialMachineWindowBytes, machineQuantile)
+	p := newWindowPolicy(minMachineFragmentBytes, congestion.Settings{MinLimit: 2 * minMachineFragmentBytes, InitialLimit: initialMachineWindowBytes, Quantile: machineQuantile})
 	p.getTarget = getTarget
 	return p
 }
@@ -139,7 +139,8 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 	limit := p.controller.GetLimit()
 	window, rate := limit, limit/p.holdTime.Seconds()
 	// A fragment arrives as one burst, so it must fit in half of the target delay.
-	fragmentBytes := min(maxFragmentBytes, limit/2, rate*p.selectTarget(now).Seconds()/2)
+	burstDuration, requestGap := p.selectTarget(now)/2, p.takeRequestGap(now)
+	fragmentBytes := min(maxFragmentBytes, limit/2, rate*max(burstDuration, requestGap).Seconds())
 	drainedLimit, drainRemainder := p.controller.GetLimitStep(now)
 	if drainRemainder > 0 {
 		// Jobs send in bursts, so the mean load may be far below the limit. The window may also be mostly queue.
@@ -148,17 +149,20 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 		// Small fragments give a drain enough probes.
 		fragmentBytes = min(fragmentBytes, window/probesPerHold)
 	}
+	requestedBytes := byteCount
 	byteCount = min(byteCount, max(p.minFragmentBytes, int(fragmentBytes)))
 	load := float64(p.inFlightBytes + byteCount)
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); p.inFlightBytes > 0 && load > window {
 		retryAt = p.leases[0].grantedAt.Add(leaseTimeout)
 	}
 	if now.Before(retryAt) {
-		// A lease may wait for a connection and leave the link idle. So until the first queue, only deliveries let the window grow.
-		if load > limit/2 && byteCount > maxNonLimitingBytes && (p.controller.HasQueued() || p.getRecentDeliveredBytes(now) >= limit/2) {
-			p.controller.MarkLimited()
-		}
+		p.recordDelayedRequest(now, byteCount)
 		return grant{}, retryAt
+	}
+	if byteCount < requestedBytes {
+		if p.partialGrantAt = now; requestGap > burstDuration {
+			p.recordDelayedRequest(now, byteCount)
+		}
 	}
 	p.lastLeaseID++
 	p.leases = append(p.leases, lease{host, p.lastLeaseID, byteCount, now})
@@ -172,6 +176,28 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 		p.lastProbeAt = now
 	}
 	return granted, time.Time{}
+}
+
+// recordDelayedRequest lets the window grow if a grant of byteCount fills more than half of it.
+func (p *windowPolicy) recordDelayedRequest(now time.Time, byteCount int) {
+	halfLimit := p.controller.GetLimit() / 2
+	// A lease may wait for a connection and leave the link idle. So until the first queue, only deliveries let the window grow.
+	if float64(p.inFlightBytes+byteCount) > halfLimit && byteCount > maxNonLimitingBytes &&
+		(p.controller.HasQueued() || p.getRecentDeliveredBytes(now) >= halfLimit) {
+		p.controller.MarkLimited()
+	}
+}
+
+// takeRequestGap returns the time for which the window has waited for the rest of a request, times pacingGain, or 0.
+//
+// A sender has one request at its arbiter, so a fragment must last for the round trip between them. Smaller ones would never
+// fill the window, which then would not grow.
+func (p *windowPolicy) takeRequestGap(now time.Time) time.Duration {
+	gap := now.Sub(p.partialGrantAt)
+	if p.partialGrantAt = (time.Time{}); gap > p.holdTime {
+		return 0
+	}
+	return min(p.holdTime/maxGapDivisor, time.Duration(pacingGain*float64(gap)))
 }
 
 // getRecentDeliveredBytes returns the sum of the delivered bytes, which decays with a time constant of two round trips.

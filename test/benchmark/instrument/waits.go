@@ -8,7 +8,11 @@ import (
 const productPrefix = "github.com/tinmoor/coset/"
 
 // waitingPackages block on behalf of their callers, so a goroutine is attributed to the first function outside them.
-var waitingPackages = []string{"test/benchmark/", "internal/wait.", "internal/transport", "internal/devcluster/", "internal/buffer.", "internal/pebblefs."}
+var waitingPackages = []string{
+	"test/benchmark/", "internal/wait.", "internal/transport", "internal/devcluster/", "internal/buffer.", "internal/pebblefs.",
+	// The callers of these name the limit: admitLink, admitMachine, or admitStep for the cores of a shared host.
+	"internal/repair/throttle.(*queue", "internal/repair/throttle.(*requester).acquire",
+}
 
 // CountGoroutines serves the function CountGoroutines.
 func (Control) CountGoroutines(_ struct{}, counts *map[string]int) error {

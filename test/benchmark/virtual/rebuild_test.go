@@ -52,6 +52,8 @@ const (
 	// clientLoad is the fraction of the disks' time that ranges take.
 	clientLoad   = 0.3
 	pollInterval = 10 * time.Millisecond
+	// The count of reads over slowReadDuration compares rebuilds of different lengths, which their p99 does not.
+	slowReadDuration = 100 * time.Millisecond
 )
 
 var (
@@ -197,7 +199,9 @@ func (b *testbed) measureWithClients(measure func(), rate float64) {
 	}
 	formatLatencies := func(latencies []time.Duration) string {
 		slices.Sort(latencies)
-		return fmt.Sprintf("%d reads, p50 %d ms, p99 %d ms", len(latencies), latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds())
+		fastCount, _ := slices.BinarySearch(latencies, slowReadDuration)
+		return fmt.Sprintf("%d reads, p50 %d ms, p99 %d ms, %d over %v", len(latencies), latencies[len(latencies)/2].Milliseconds(),
+			latencies[len(latencies)*99/100].Milliseconds(), len(latencies)-fastCount, slowReadDuration)
 	}
 	b.t.Logf("  %.0f ranges/s; healthy: %s; from then on: %s", rate, formatLatencies(healthy), formatLatencies(degraded))
 }
@@ -232,7 +236,7 @@ func TestRebuild(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			b := &testbed{}
 			clustertest.Run(t, clustertest.Options{
-				GroupCount: *groupCount, ConfigureCluster: repairtest.SelectSmallCode, Logger: slog.New(slog.DiscardHandler),
+				GroupCount: *groupCount, Network: getNetworkOptions(), ConfigureCluster: repairtest.SelectSmallCode, Logger: slog.New(slog.DiscardHandler),
 				ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
 					disk := harddisk.NewDisk(diskParameters)
 					b.disks.Store(id, disk)
@@ -244,8 +248,10 @@ func TestRebuild(t *testing.T) {
 			}, func(t *testing.T, cluster *clustertest.Cluster) {
 				b.Cluster, b.t = cluster, t
 				b.client = clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Zone: new(1)}), coset.Options{})
-				b.storeFiles(shareBytes)
+				// A throttle needs half a minute to accept a longer round trip than that of its first probes.
 				cluster.SetZoneLinks(memnet.Link{Delay: 10 * time.Millisecond})
+				b.storeFiles(shareBytes)
+				limitMachines(cluster)
 				for name := range strings.SplitSeq(*scenarioNames, ",") {
 					b.runScenario(name)
 				}
