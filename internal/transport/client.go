@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,7 +53,7 @@ type Client struct {
 	cancel          context.CancelFunc
 	sessionCache    tls.ClientSessionCache
 	backgroundDials *rate.Limiter
-	remotes         sync.Map // topology.ServerID to *remote
+	remotes         topology.ServerTable[remote]
 	// busyTime is when a dial or a response last showed an overloaded link.
 	busyTime atomic.Int64
 	// peakTransit is the longest recent transit time above minPingDelay/2, observed at peakTime.
@@ -216,14 +215,13 @@ func (c *Client) IsBusy() bool { return c.getPeakTransit() != 0 }
 
 // useConnection calls use with the connection to server, under the remote's mutex.
 func (c *Client) useConnection(server topology.ServerID, priority Priority, use func(*clientConnection) error) error {
-	value, isKnown := c.remotes.Load(server)
-	if !isKnown {
+	if c.remotes.Find(server) == nil {
 		if _, err := c.getAddress(server); err != nil {
 			return err
 		}
-		value, _ = c.remotes.LoadOrStore(server, &remote{client: c, server: server})
+		c.remotes.GetEntry(server).CompareAndSwap(nil, &remote{client: c, server: server})
 	}
-	remote := value.(*remote)
+	remote := c.remotes.Find(server)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	connection, err := remote.getConnectionLocked(priority)
@@ -238,8 +236,8 @@ func (c *Client) useConnection(server topology.ServerID, priority Priority, use 
 
 // GetLoad returns what this Client knows about server. It sends nothing.
 func (c *Client) GetLoad(server topology.ServerID) Load {
-	if value, isKnown := c.remotes.Load(server); isKnown {
-		return value.(*remote).getLoad()
+	if remote := c.remotes.Find(server); remote != nil {
+		return remote.getLoad()
 	}
 	return Load{}
 }
@@ -247,11 +245,10 @@ func (c *Client) GetLoad(server topology.ServerID) Load {
 // Ping asks a connected server for a pong, which resets its Load.UnresponsiveDuration. That tells a server
 // with a slow handler from a frozen one. Ping returns at once and never dials.
 func (c *Client) Ping(server topology.ServerID) {
-	value, isKnown := c.remotes.Load(server)
-	if !isKnown {
+	remote := c.remotes.Find(server)
+	if remote == nil {
 		return
 	}
-	remote := value.(*remote)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	if connection := remote.connection; connection != nil && connection.peer != nil {
@@ -260,8 +257,7 @@ func (c *Client) Ping(server topology.ServerID) {
 }
 
 func (c *Client) visitConnections(visit func(*clientConnection)) {
-	for _, value := range c.remotes.Range {
-		remote := value.(*remote)
+	for remote := range c.remotes.Values() {
 		remote.mutex.Lock()
 		connection, retired := remote.connection, slices.Clone(remote.retired)
 		remote.mutex.Unlock()

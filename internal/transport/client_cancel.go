@@ -10,11 +10,10 @@ import (
 // CancelCall makes call fail with context.Canceled if it is pending at server, and otherwise does nothing. It returns before
 // call is done. Until it returns, call must not be reused for another server.
 func (c *Client) CancelCall(server topology.ServerID, call *Call) {
-	value, isKnown := c.remotes.Load(server)
-	if !isKnown {
+	remote := c.remotes.Find(server)
+	if remote == nil {
 		return
 	}
-	remote := value.(*remote)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	callID := call.message.frame.callID

@@ -14,8 +14,8 @@ func (c *Client) SetHolders(holders map[topology.ServerID]topology.ServerID) {
 	}
 	for _, servers := range []map[topology.ServerID]topology.ServerID{holders, *previous} {
 		for server := range servers {
-			if value, isKnown := c.remotes.Load(server); isKnown && holders[server] != (*previous)[server] {
-				value.(*remote).leaveHolder()
+			if remote := c.remotes.Find(server); remote != nil && holders[server] != (*previous)[server] {
+				remote.leaveHolder()
 			}
 		}
 	}

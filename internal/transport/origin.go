@@ -191,11 +191,10 @@ func (c *serverConnection) answerOriginQuery(ctx context.Context, start originQu
 
 // listSessions returns the open connections that c has dialed to server.
 func (c *Client) listSessions(server topology.ServerID) (sessions []*tls.Conn) {
-	value, isKnown := c.remotes.Load(server)
-	if !isKnown {
+	remote := c.remotes.Find(server)
+	if remote == nil {
 		return nil
 	}
-	remote := value.(*remote)
 	remote.mutex.Lock()
 	defer remote.mutex.Unlock()
 	for _, connection := range append(slices.Clone(remote.retired), remote.connection) {

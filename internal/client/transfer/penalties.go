@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,7 +31,7 @@ var maxPenalties = [...]time.Duration{ReadOperation: time.Minute, WriteOperation
 // HealthTable holds the servers that answered late or wrongly, or refused. The transport knows the silent and the
 // unreachable ones. Every penalty ends, so no server is avoided permanently. It is safe for concurrent use.
 type HealthTable struct {
-	penalties sync.Map // penaltyKey to penalty
+	penalties [len(maxPenalties)]topology.ServerTable[penalty]
 	// expiryTime is when the last of penalties is forgotten. It makes lookups free on a healthy cluster.
 	expiryTime atomic.Int64
 }
@@ -53,15 +52,15 @@ func (p penalty) getExpiryTime() time.Duration { return p.endTime + penaltyFacto
 // findPenalty returns the zero penalty if the last one is forgotten.
 func (h *HealthTable) findPenalty(key penaltyKey, now time.Duration) penalty {
 	if int64(now) < h.expiryTime.Load() {
-		if last, exists := h.penalties.Load(key); exists && now < last.(penalty).getExpiryTime() {
-			return last.(penalty)
+		if last := h.penalties[key.operation].Find(key.server); last != nil && now < last.getExpiryTime() {
+			return *last
 		}
 	}
 	return penalty{}
 }
 
 func (h *HealthTable) setPenalty(key penaltyKey, next penalty) {
-	h.penalties.Store(key, next)
+	h.penalties[key.operation].GetEntry(key.server).Store(&next)
 	wait.RaiseMaximum(&h.expiryTime, int64(next.getExpiryTime()))
 }
 
@@ -98,11 +97,10 @@ func (h *HealthTable) RecordSevereFault(server topology.ServerID, operation Oper
 
 // RecordRead takes the result of a complete fetch from servers. A timely share makes its server's next penalty the shortest.
 func (h *HealthTable) RecordRead(servers []topology.ServerID, timely, late, refused mrlrc.ShareSet) {
-	now := wait.GetMonotonicTime()
+	now, penalties := wait.GetMonotonicTime(), &h.penalties[ReadOperation]
 	for index := range timely.All() {
-		key := penaltyKey{servers[index], ReadOperation}
-		if last := h.findPenalty(key, now); last.duration != 0 && now >= last.endTime {
-			h.penalties.CompareAndDelete(key, last)
+		if last := penalties.Find(servers[index]); last != nil && now >= last.endTime {
+			penalties.GetEntry(servers[index]).CompareAndSwap(last, nil)
 		}
 	}
 	for index := range late.Union(refused).All() {

@@ -4,7 +4,6 @@ package shareapi
 import (
 	"cmp"
 
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -65,33 +64,6 @@ type ReadRequest struct {
 	Ranges  []Range
 	// Generation, unless it is nil, is the only one that may be returned. Release 0.4.0 decodes a request only without it.
 	Generation *segment.Generation
-}
-
-// MarshalCBOR implements cbor.Marshaler.
-func (r ReadRequest) MarshalCBOR() ([]byte, error) {
-	if r.Generation == nil {
-		return codec.Marshal(&unnamedRead{Segment: r.Segment, Ranges: r.Ranges}), nil
-	}
-	return codec.MarshalArray(2, r.Segment, r.Ranges, r.Generation), nil
-}
-
-// UnmarshalCBOR implements cbor.Unmarshaler.
-func (r *ReadRequest) UnmarshalCBOR(encoded []byte) error {
-	const arrayOfTwo = 0x82
-	if *r = (ReadRequest{}); encoded[0] != arrayOfTwo {
-		return codec.UnmarshalArray(encoded, 2, &r.Segment, &r.Ranges, &r.Generation)
-	}
-	var unnamed unnamedRead
-	err := codec.Unmarshal(encoded, &unnamed)
-	r.Segment, r.Ranges = unnamed.Segment, unnamed.Ranges
-	return err
-}
-
-// unnamedRead spares the usual request the cost of codec.UnmarshalArray.
-type unnamedRead struct {
-	_       struct{} `cbor:",toarray"`
-	Segment segment.ID
-	Ranges  []Range
 }
 
 // ReadResponse describes the share of a Read or ReadDigest.

@@ -54,7 +54,7 @@ func replaceBodyByDigest(handleRead transport.Handler) transport.Handler {
 
 // readRanges serves a read. With isCachedOnly it returns transport.ErrWouldBlock in place of any wait for the disk.
 func (s *Service) readRanges(ctx context.Context, request *transport.Request, isCachedOnly bool) (transport.Response, error) {
-	read, err := shareapi.Read.DecodeRequest(request.Header)
+	read, err := shareapi.DecodeReadRequest(request.Header)
 	if err != nil {
 		return transport.Response{}, err
 	}
