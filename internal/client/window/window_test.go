@@ -30,6 +30,9 @@ type bottleneck struct {
 	// unlimited holds the share indexes whose calls bypass the queue.
 	unlimited mrlrc.ShareSet
 	idleTime  time.Time
+	// The machine of the share indexes in paused delivers nothing for pauseDuration in every pauseInterval.
+	paused                       mrlrc.ShareSet
+	pauseDuration, pauseInterval time.Duration
 }
 
 func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transport.Call, _ chan<- *transport.Call) {
@@ -43,6 +46,10 @@ func (b *bottleneck) Go(ctx context.Context, _ topology.ServerID, call *transpor
 		transferTime := time.Duration(float64(len(call.Request.Body)) / b.bytesPerSecond * float64(time.Second))
 		b.idleTime = time.Now().Add(max(time.Until(b.idleTime), 0) + transferTime)
 		call.TransitTime += time.Until(b.idleTime)
+	}
+	if b.paused.Has(call.Tag) {
+		arrivalTime := time.Now().Add(call.TransitTime)
+		call.TransitTime += max(0, b.pauseDuration-arrivalTime.Sub(arrivalTime.Truncate(b.pauseInterval)))
 	}
 	time.AfterFunc(call.TransitTime+b.serviceTime, func() { call.OnDone(call) })
 }
@@ -195,6 +202,21 @@ func TestQueueOnOnePathLimitsWindow(t *testing.T) {
 			t.Log(shares[0]/5, queueDelay)
 			require.Greater(t, shares[0]/5, 0.9)
 			require.Less(t, queueDelay, 25*time.Millisecond)
+		})
+	}
+}
+
+func TestPausesOfOneMachineDoNotCloseWindow(t *testing.T) {
+	for _, pauseInterval := range []time.Duration{37 * time.Millisecond, 103 * time.Millisecond, 311 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			link := &bottleneck{
+				bytesPerSecond: 500e6, roundTrip: 20 * time.Millisecond,
+				paused: shape.GetZoneShares(1), pauseDuration: pauseInterval * 3 / 5, pauseInterval: pauseInterval,
+			}
+			c := startClient(t, link)
+			time.Sleep(5 * time.Second)
+			shares, _ := measureShares(link, 10*time.Second, c)
+			require.Greater(t, shares[0], 0.9, "pauseInterval %v", pauseInterval)
 		})
 	}
 }

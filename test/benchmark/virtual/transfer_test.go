@@ -28,10 +28,14 @@ var (
 	fileBytes     = flag.Int("file-bytes", 500e6, "size of the files of TestTransfer")
 	linkMegabits  = flag.Int64("link-rate", 10_000, "Mbit/s of the client's link in TestTransfer")
 	transferCount = flag.Int("transfers", 1, "files that TestTransfer moves at a time")
+	stolenTime    = flag.Duration("stolen-time", 0, "pause of each server of one group in every 100 ms of TestTransfer")
 )
 
 // The defaults of the AWS CLI.
 const partBytes, partConcurrency = 8 << 20, 10
+
+// slowGroup holds shares of the information set, and is in another zone than the client.
+const slowGroup = 2
 
 // verifyingWriter fails unless it receives the start of expected, which it then drops.
 type verifyingWriter struct{ expected []byte }
@@ -124,6 +128,11 @@ func TestTransfer(t *testing.T) {
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
 		b.Cluster, b.t = cluster, t
 		cluster.SetZoneLinks(memnet.Link{Delay: 10 * time.Millisecond})
+		for _, id := range cluster.GetConfig().ListServers() {
+			if id.Group == slowGroup {
+				cluster.GetHost(id).SetStolenTime(*stolenTime)
+			}
+		}
 		lab := cluster.NewLab(clustertest.LabOptions{Zone: new(1), Link: memnet.Link{BitsPerSecond: *linkMegabits * 1e6}})
 		b.client = clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: gateway.GetClientMemoryLimit(0)})
 		b.measureTransfer("write parts", b.writeParts)
