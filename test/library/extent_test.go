@@ -157,6 +157,41 @@ func TestConcurrentPartsShareOneExtentAndFewSyncs(t *testing.T) {
 	})
 }
 
+func TestPartsThatArriveDuringACommitShareTheNextSync(t *testing.T) {
+	runWithAppendLog(t, 5, func(t *testing.T, cluster *clustertest.Cluster, log *appendLog) {
+		const partCount, partInterval, roundTrip = 16, 10 * time.Millisecond, 100 * time.Millisecond
+		client := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: roundTrip / 2}}), coset.Options{})
+		u := createTestUpload(t, client, "key", partCount, 1000)
+		duration := runConcurrently(t, partCount, func(index int) error {
+			time.Sleep(time.Duration(index) * partInterval)
+			return u.putPart(client, index)
+		})
+		_, syncCount := log.getCounts()
+		require.Equal(t, 2, syncCount, "one for the first part, and one for the others")
+		require.Less(t, duration, 6*roundTrip, "the growth of the window, two syncs and two commits")
+		require.Zero(t, u.complete(client, openClient(t, cluster, coset.Options{})))
+		requireBudgetReleased(t, client)
+	})
+}
+
+func TestSuccessorsOfCommittedPartsShareOneSync(t *testing.T) {
+	runWithAppendLog(t, 5, func(t *testing.T, cluster *clustertest.Cluster, log *appendLog) {
+		const workerCount, roundCount, workerDelay = 4, 5, 10 * time.Millisecond
+		client := clienttest.OpenOnLab(t, cluster.NewLab(clustertest.LabOptions{Link: memnet.Link{Delay: 50 * time.Millisecond}}), coset.Options{})
+		u := createTestUpload(t, client, "key", workerCount*roundCount, 1000)
+		runConcurrently(t, workerCount, func(worker int) (err error) {
+			for index := worker; index < len(u.parts) && err == nil; index += workerCount {
+				time.Sleep(time.Duration(worker) * workerDelay)
+				err = u.putPart(client, index)
+			}
+			return err
+		})
+		_, syncCount := log.getCounts()
+		require.LessOrEqual(t, syncCount, roundCount+1, "the first part has a sync of its own")
+		require.Zero(t, u.complete(client, openClient(t, cluster, coset.Options{})))
+	})
+}
+
 func TestRepeatedAndFailedPartsTakeNewRows(t *testing.T) {
 	runWithAppendLog(t, 5, func(t *testing.T, cluster *clustertest.Cluster, log *appendLog) {
 		client, errInput := openClient(t, cluster, coset.Options{MemoryLimit: smallMemoryLimit}), errors.New("input")

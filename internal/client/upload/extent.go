@@ -140,7 +140,7 @@ func (e *extent) selectStepLocked() extentStep {
 		if e.state.CountUnsettledBytes() > 0 {
 			return waitStep
 		}
-		if isFull || e.isSyncDueWriterLocked(now) {
+		if isFull || e.isSyncDueLocked(now) {
 			return syncStep
 		}
 		e.pollTimer.Reset(syncPollInterval)

@@ -99,7 +99,7 @@ func (w *extentWriter) recordCommit(c *extentCommit, results []catalogclient.Par
 	if err != nil {
 		return
 	}
-	w.hasCommitted = true
+	w.hasCommitted, w.commitTime, w.expectedPartCount = true, wait.GetMonotonicTime(), len(c.parts)
 	for _, pending := range c.pieces {
 		part := pending.part
 		part.appended.Pieces = append(part.appended.Pieces, pending.location)

@@ -8,11 +8,12 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// A sync costs each server's hard disk two seeks, and the catalog an entry. So an extent defers it while more pieces are about to arrive.
+// A sync costs each server's hard disk two seeks, and the catalog an entry. So an extent defers it while more pieces are about to arrive,
+// and until its previous sync is committed. Otherwise the parts that one commit releases would split into ever smaller groups.
 const (
 	// syncBytes of an upload are always worth a sync: 10 per GB. That is more than the AWS CLI has in flight.
 	syncBytes = 96 << 20
-	// An input that has delivered nothing for arrivalTimeout is not waited for.
+	// An input that has delivered nothing for arrivalTimeout is not waited for, nor is the successor of a part that was committed that long ago.
 	arrivalTimeout = 50 * time.Millisecond
 	// A sync is deferred for at most maxPartSyncDelay if a part waits for it, and otherwise for maxSyncDelay.
 	maxPartSyncDelay = 2 * time.Second
@@ -26,9 +27,11 @@ func (e *extent) selectLastMode(pending *pendingPiece) shareapi.AppendMode {
 	if w.isStream && pending.buffer.IsLast || e.byteCount >= maxExtentBytes {
 		return shareapi.AppendAndClose
 	}
+	e.mutex.Lock()
 	w.mutex.Lock()
-	isDue := e.isSyncDueWriterLocked(wait.GetMonotonicTime())
+	isDue := e.isSyncDueLocked(wait.GetMonotonicTime())
 	w.mutex.Unlock()
+	e.mutex.Unlock()
 	if !isDue {
 		return shareapi.AppendWithoutSync
 	}
@@ -41,10 +44,10 @@ func (e *extent) selectLastMode(pending *pendingPiece) shareapi.AppendMode {
 	return shareapi.AppendAndSync
 }
 
-// isSyncDueWriterLocked reports whether the unsynced rows must wait no longer. The caller holds the writer's mutex.
-func (e *extent) isSyncDueWriterLocked(now time.Duration) bool {
+// isSyncDueLocked reports whether the unsynced rows must wait no longer. The caller holds the attempt's mutex and the writer's.
+func (e *extent) isSyncDueLocked(now time.Duration) bool {
 	w, budget := e.writer, e.uploader.Budget
-	hasWaitingPart, expectsPiece := false, len(w.queue) > 0
+	hasWaitingPart, expectsPiece := false, len(w.queue) > 0 || w.expectedPartCount > 0 && now-w.commitTime < arrivalTimeout
 	for _, part := range w.parts {
 		phase, readTime, _ := part.reader.GetActivity()
 		hasWaitingPart = hasWaitingPart || part.isRead
@@ -55,6 +58,7 @@ func (e *extent) isSyncDueWriterLocked(now time.Duration) bool {
 	if hasWaitingPart {
 		maxDelay = min(maxDelay, maxPartSyncDelay)
 	}
+	hasUncommittedSync := len(e.syncs) > 0 || e.isCommitting
 	return e.byteCount-e.syncedBytes >= min(syncBytes, budget.GetPieceCapacity()/3*2) || now-e.unsyncedTime >= maxDelay ||
-		!expectsPiece && (hasWaitingPart || len(w.parts) == 0 || budget.HasWaiters())
+		!expectsPiece && !hasUncommittedSync && (hasWaitingPart || len(w.parts) == 0 || budget.HasWaiters())
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/transfer"
@@ -38,6 +39,9 @@ type extentWriter struct {
 	isEnding bool
 	// hasCommitted is set once a commit has succeeded, and mayHaveCommitted once one was sent.
 	hasCommitted, mayHaveCommitted bool
+	// A caller usually starts another part for each that has ended. expectedPartCount counts those that have not followed the commit at commitTime.
+	expectedPartCount int
+	commitTime        time.Duration
 }
 
 // pendingPiece is a piece that is not committed.

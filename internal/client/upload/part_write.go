@@ -40,7 +40,7 @@ func (w *extentWriter) startPart(ctx context.Context, number int, reader *piece.
 	part.ctx, part.cancel = context.WithCancelCause(ctx)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.parts = append(w.parts, part)
+	w.parts, w.expectedPartCount = append(w.parts, part), max(0, w.expectedPartCount-1)
 	return part
 }
 
