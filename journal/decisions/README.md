@@ -81,6 +81,7 @@
 - [Slow voters and full disks](slow-and-full-voters.md)
 - [Small files: what a request costs on the servers](small-files.md)
 - [A margin that is a lower bound](status-margin.md)
+- [Keeping an upload's parts in one group per sync](sync-groups.md)
 - [What sync may reuse](sync-verification.md)
 - [Tags, the change log, find and expiry](tags-and-changes.md)
 - [Where the time of the main job goes](time-breakdown.md)

@@ -48,7 +48,7 @@ The read-back begins when there are more requests than the gateway admits, 217 a
 
 That is why the default limit is now 1 GB, and the library's 256 MiB. A limit that follows the machine's memory was rejected, because it would also have to follow containers.
 In the last row the extent's 13 syncs are 26 seeks, and a file's metadata, head and directory entry about 5. The rest is the voters and the background, which grows with the duration of the run.
-**The target of 40 was not met in these runs.** A client with 10 parts in flight cannot go below 12 syncs per GB.
+**The target of 40 was not met in these runs.** A client with 10 parts in flight cannot go below 12 syncs per GB. [Two later rules](sync-groups.md) keep it there.
 
 The first threshold was meant to overlap one group's commit with the next group's transfer. It doubled the syncs and gained nothing that showed: a round took about 100 ms to send, 100 ms to sync and 65 ms to commit.
 

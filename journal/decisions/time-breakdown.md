@@ -88,7 +88,21 @@ the hypervisor, and the worst 64%. It is one run.
 The answers: the group plus 2 rebuilds, with a read p99 of 0.8 times healthy. The median server peaked at 0.52 GB, and the largest at 1.45 GB. A server's rebuild rose from 14 to 22 MB/s. And more cores do
 not give 2,660 operations/s.
 
-**Transfers were slower than in the previous run**, which had less stolen time. A regression is not excluded, because the two were not alternated.
+**Transfers were slower than in the previous run**, which had less stolen time. The two were not alternated, so the code of both was compared in virtual time.
+
+`go run ./test/benchmark/virtual -run TestTransfer -transfers 2`, in MB/s: two files at a time through a gateway's client, 10 Gbit/s and 20 ms between zones. With `-stolen-time 50ms`, each server of one group
+pauses for half of every 100 ms. A cell is one run unless it has a range. The later code is that before [the sync groups](sync-groups.md), and has the admission limiter, the new readahead and the servers' memory budget.
+
+| Work | 9c0ccf9 | Later | With stolen time: 9c0ccf9 | Later |
+|---|---|---|---|---|
+| A new client writes in parts | 460 | 457 | 241; 271 | 282; 231 |
+| An open-ended read, as at full size | 788 | 818 | 510 | 552 |
+| A read in parts | 921 | 919 | 619 to 850, of 6 | 625 to 798, of 6 |
+| A read with a length | 850 | 926 | 903 | 847 |
+
+**That shows no regression.** One slow machine halves the writes and takes a third off the open-ended reads in either version, which is the size of the difference between the two tables. The files had 500 MB without
+stolen time and 250 MB with it, so the start of a transfer is part of that. The client's window is not the cause: its model fills 97% of a link while a zone pauses for 60% of the time
+(`TestPausesOfOneMachineDoNotCloseWindow`). Virtual time has no cost of computing and no tunnel, and these runs had one gateway. The runs did show that two uploads cost 90 to 185 seeks per GB.
 
 ## What stands in the way
 
