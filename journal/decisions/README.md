@@ -35,6 +35,7 @@
 - [The matrix kernel](kernel.md)
 - [Key pads in one direction](key-pads.md)
 - [Key relays](key-relays.md)
+- [The targets for large files, and what stands in the way](large-file-targets.md)
 - [Large files: the client's side](large-files.md)
 - [Late writes: the catalog refuses a mutation whose key has changed since it was sent](late-writes.md)
 - [The operate grant, and gateway keys that fail closed](least-privilege.md)
