@@ -24,7 +24,7 @@ The two rows with s5cmd are medians and ranges of 6 transfers of 1 GB in 3 alter
 `make bench-disks` delays every connection inside the gateway's process: each byte passes a `net.Pipe` and a timer in chunks of 64 KiB. So its figures include the model, and cannot be compared with the target.
 A saturated host also has no idle threads that spin, which lowers the first two rows by an unknown amount.
 
-| Part of a profile, in percent | Read | Write | What would remove it |
+| Part of a profile from before the sync groups, in percent | Read | Write | What would remove it |
 |---|---|---|---|
 | MD5 of the file, and of each part for s5cmd's Content-MD5 | | 39 | One pass for both saves at most half. A part's check would then wait for all earlier parts |
 | SHA-256 of the request | | 8 | Only the client can omit it |
@@ -36,9 +36,25 @@ A saturated host also has no idle threads that spin, which lowers the first two 
 
 The limit is the sum of the arithmetic with one MD5 and VAES, and of the kernel's copies. Allocation and collection are not among the 80 largest entries of either profile.
 
+## One file of 1 GB
+
+The targets are aws, s5cmd and rclone within 25% of a null server or of one MD5, and `coset put` and `get` at twice MinIO with s5cmd where the MD5 allows. The suite `gateway-tools-tmpfs` measures both.
+**It has no result of this release on a quiet machine, so neither is shown.**
+
+One MD5 cannot be split among cores. At 0.65 GB/s it limits any upload of 1 GB to 1.55 s. On 8 cores, the null server took 3.8 s with aws, 0.9 s with s5cmd and 4.3 s with rclone, and MinIO with s5cmd 3.4 s
+to write and 2.0 s to read. So the MD5 leaves `coset put` at most 2.2 times MinIO.
+
+| Design, each alone in a prototype on those cores | Before | After |
+|---|---|---|
+| The MD5 from the request bodies, at 20 ms: aws; s5cmd; rclone | 11.0; 7.0; 13.7 s | 7.4; 4.6; 11.5 s |
+| The MD5 of `coset put` on its own goroutine | 2.9 s | 2.5 s |
+| VAES, not adopted: CPU-s per GB of `coset get`; `put` | 4.1; 7.2 | 3.5; 6.5 |
+
+What stands in the way of an upload is that S3 clients send nothing while their parts wait for the sync and the commit, which is [half of a round](transfer-limits.md#writes-wait-for-their-acknowledgement) at 10 Gbit/s and 20 ms.
+
 ## Write seeks
 
-The limit of 37 is [counted there](sync-groups.md#limit), beside five designs. The remaining 8 or 9 are the short last round of a file, and the rounds that the window or the memory cuts.
+The limit of 37 is [counted there](sync-groups.md#limit), beside five designs. The remaining 8 or 9 are the short last round of a file, and the rounds that the window or the memory cuts (inferred).
 [extent-store.md](extent-store.md#what-remains) has the designs on the server. Files of 250 MB cannot reach 40: their 5 seeks each are 20 per GB, beside the 24 of the syncs.
 
 ## Reads of 4 KB
