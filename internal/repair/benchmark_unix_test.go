@@ -5,6 +5,7 @@ package repair_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func getCPUTime(b *testing.B) time.Duration {
@@ -25,7 +27,18 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkJob reports the CPU time of all participants per GB that a job rebuilds or, in a scrub, reads. Connections are
+// byteCounter sums the headers and bodies of all sent messages.
+type byteCounter struct{ total, crossZone atomic.Int64 }
+
+func (c *byteCounter) observeEvent(event transport.TapEvent) {
+	if byteCount := int64(len(event.Header) + len(event.Body)); event.IsOutgoing {
+		if c.total.Add(byteCount); event.Self.Zone != event.Peer.Zone {
+			c.crossZone.Add(byteCount)
+		}
+	}
+}
+
+// BenchmarkJob reports the CPU time and the sent bytes of all participants for each GB that a job rebuilds or, in a scrub, reads. Connections are
 // open, and the targets hold their shares already, so it excludes handshakes and the targets' writes.
 func BenchmarkJob(b *testing.B) {
 	for _, name := range []string{"group", "scrub", "server"} {
@@ -42,7 +55,8 @@ func BenchmarkJob(b *testing.B) {
 				plan.KeyBytes, plan.DataBytes = segment.KeyBlockSize, jobBytes
 				require.NoError(b, plan.AssignRoles(config, repair.RoleOptions{}))
 				isParticipant := func(server topology.ServerID) bool { return slices.Contains(plan.ListParticipants(), server) }
-				fleet := repairtest.NewFleet(b, config, repairtest.Options{IsRunning: isParticipant})
+				var sent byteCounter
+				fleet := repairtest.NewFleet(b, config, repairtest.Options{IsRunning: isParticipant, Tap: sent.observeEvent})
 				written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+jobBytes, plan.ListMembers())
 				items := []repair.Item{{ID: written.ID, ShareLength: written.GetShareLength(), Length: written.GetShareLength()}}
 				const concurrentJobCount = 2
@@ -57,11 +71,14 @@ func BenchmarkJob(b *testing.B) {
 					require.NoError(b, jobs.Wait())
 				}
 				runJobs()
-				start := getCPUTime(b)
+				start, initialBytes, initialCrossZoneBytes := getCPUTime(b), sent.total.Load(), sent.crossZone.Load()
 				for b.Loop() {
 					runJobs()
 				}
-				b.ReportMetric((getCPUTime(b)-start).Seconds()/float64(b.N*concurrentJobCount*shareCount*jobBytes)*1e9, "CPU-s/GB")
+				byteCount := float64(b.N * concurrentJobCount * shareCount * jobBytes)
+				b.ReportMetric((getCPUTime(b)-start).Seconds()/byteCount*1e9, "CPU-s/GB")
+				b.ReportMetric(float64(sent.total.Load()-initialBytes)/byteCount, "sent-B/B")
+				b.ReportMetric(float64(sent.crossZone.Load()-initialCrossZoneBytes)/byteCount, "cross-zone-B/B")
 			})
 		}
 	}
