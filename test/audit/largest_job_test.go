@@ -57,6 +57,22 @@ func TestLargestJobs(t *testing.T) {
 	})
 }
 
+// TestLongestLanes applies the exact analysis to a local job without outside dealers. Its 3 lanes, and so its pads, exceed 1 MiB
+// in the real size, which those of TestLargestJobs do not.
+func TestLongestLanes(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		c := startFleet(t, identitytest.NewConfig(5), nil).newEncodedCampaign(12)
+		c.batch = []*writtenSegment{c.storeRandomSegment(selectSize(3*segment.BlockSize, 4<<20))}
+		plan := repairtest.AssignMostLanes(c.config, c.newLocalPlan(), repair.RoleOptions{})
+		require.Len(t, plan.Processors, 3)
+		c.addAdversaries(&adversary{name: "9 dealers and 3 processing nodes", servers: slices.Concat(plan.Dealers[:9], plan.Processors)})
+		c.keepsTranscripts = false
+		c.runDataJob(plan)
+		c.requireSecrecy()
+	})
+}
+
 // TestThirteenLanesRevealCiphertext demonstrates a stated limit: processing nodes need no dealer once they exceed the threshold.
 func TestThirteenLanesRevealCiphertext(t *testing.T) {
 	t.Parallel()

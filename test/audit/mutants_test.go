@@ -64,7 +64,7 @@ var mutants = map[string]mutant{
 		"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)",
 		"for _, input := range w.inputs { for offset := 16 << 10; offset < len(input); offset += 16 << 10 { copy(input[offset:], input[:16<<10]) } }\n"+
 			"w.outputs = appendShares(w.outputs[:0], outputs, s.dependent)")),
-	"a pad is never drawn beyond 1 MiB": newMutant("TestLargestJobs", unexplainedOrLeaked+`|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
+	"a pad is never drawn beyond 1 MiB": newMutant("TestLongestLanes", unexplainedOrLeaked+`|stale bytes`, newEdit("internal/coding/entropy/buffers.go",
 		"err = source.Fill(buffers[0])", "err = source.Fill(buffers[0][:min(len(buffers[0]), 1<<20)])")),
 	"pooled buffers are sent after an error": newMutant("TestRealSizes", `stale bytes|plaintext in`, newEdit("internal/client/upload/write_batch.go",
 		"\t\tb.attempt.abort(err)\n", "\t\ttime.AfterFunc(2*time.Second, func() { b.attempt.abort(err) })\n")),
