@@ -58,6 +58,7 @@
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)
 - [The CPU time of a rebuild](rebuild-cpu.md)
+- [Why real machines rebuilt slowly where virtual time did not](rebuild-on-machines.md)
 - [Renewal as built](renewal.md)
 - [The shape of a repair job](repair-jobs.md)
 - [Repair in lanes](repair-lanes.md)
