@@ -15,17 +15,15 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
-	"github.com/tinmoor/coset/internal/transport/transporttest"
 )
 
-// The jitter exceeds the delay, so a lookup can reach a follower before the entries and the commit index that were sent earlier.
+// The voters are farther from each other than from the clients, so a lookup reaches some followers before the last commit does.
 func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 	t.Parallel()
 	clustertest.RunBubble(t, func(t *testing.T) {
-		c := startClusterOnNetwork(t, transporttest.NewMemoryNetwork(t, memnet.Options{Seed: 1, Jitter: 2 * time.Millisecond}), 5, nil)
+		c := startClusterWithDelays(t, 5, nil, time.Millisecond)
 		var acknowledgedSize atomic.Int64
 		var acknowledgements []chan struct{}
 		var isDone atomic.Bool

@@ -44,6 +44,8 @@ type testCluster struct {
 	network    *transporttest.Network
 	admin      *catalogclient.Client
 	log        logBuffer
+	// A voter waits for i times delayStep before each write to the voter at index i of InitialVoters.
+	delayStep time.Duration
 
 	mutex   wait.Mutex
 	running map[topology.ServerID]*testServer
@@ -58,10 +60,10 @@ type testServer struct {
 }
 
 func startCluster(t testing.TB, groupCount int, timing func(*topology.Timing)) *testCluster {
-	return startClusterOnNetwork(t, transporttest.NewNetwork(t), groupCount, timing)
+	return startClusterWithDelays(t, groupCount, timing, 0)
 }
 
-func startClusterOnNetwork(t testing.TB, network *transporttest.Network, groupCount int, timing func(*topology.Timing)) *testCluster {
+func startClusterWithDelays(t testing.TB, groupCount int, timing func(*topology.Timing), delayStep time.Duration) *testCluster {
 	config := identitytest.NewConfig(groupCount)
 	if timing != nil {
 		timing(&config.Timing)
@@ -69,7 +71,7 @@ func startClusterOnNetwork(t testing.TB, network *transporttest.Network, groupCo
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	c := &testCluster{
-		TB: t, ctx: ctx, identities: identitytest.NewCluster(t, config), config: config, network: network,
+		TB: t, ctx: ctx, identities: identitytest.NewCluster(t, config), config: config, network: transporttest.NewNetwork(t), delayStep: delayStep,
 		running: map[topology.ServerID]*testServer{}, isDown: map[topology.ServerID]bool{}, stubs: map[topology.ServerID]*transport.Server{},
 	}
 	for _, id := range config.ListServers() {
@@ -114,7 +116,12 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 	}
 	credentials := c.identities.NewServerCredentials(id)
 	server := transport.NewServer(transport.ServerOptions{Credentials: credentials})
-	client := c.network.NewClient(transport.ClientOptions{Credentials: credentials})
+	client := c.newTransport(credentials, func(receiver topology.ServerID, conn net.Conn) net.Conn {
+		if delay := time.Duration(slices.Index(c.config.InitialVoters, receiver)) * c.delayStep; delay > 0 {
+			return delayedConn{conn, delay}
+		}
+		return conn
+	})
 	started, err := service.New(service.Options{
 		Credentials: credentials, Server: server, Client: client, Catalog: catalogclient.NewClient(client, credentials),
 		FS: fs, DataDirectory: "data", Logger: slog.New(slog.NewTextHandler(&c.log, nil)),
@@ -139,6 +146,17 @@ func (c *testCluster) startServer(id topology.ServerID, fileName string, content
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.running[id], c.isDown[id] = &testServer{service: started, stop: stop}, false
+}
+
+// delayedConn waits for delay before each write.
+type delayedConn struct {
+	net.Conn
+	delay time.Duration
+}
+
+func (c delayedConn) Write(data []byte) (int, error) {
+	time.Sleep(c.delay)
+	return c.Conn.Write(data)
 }
 
 func (c *testCluster) closeStub(id topology.ServerID) {

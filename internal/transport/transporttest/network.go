@@ -31,13 +31,8 @@ func NewNetwork(test testing.TB) *Network {
 	if _, isBenchmark := test.(*testing.B); isBenchmark {
 		return NewLoopbackNetwork(test)
 	}
-	return NewMemoryNetwork(test, memnet.Options{})
-}
-
-// NewMemoryNetwork is NewNetwork in memory, with the delays of options.
-func NewMemoryNetwork(test testing.TB, options memnet.Options) *Network {
 	var lastPort atomic.Int64
-	endpoint := memnet.New(options).AddHost("host", 0).NewEndpoint()
+	endpoint := memnet.New(memnet.Options{}).AddHost("host", 0).NewEndpoint()
 	return &Network{test: test, listen: func() (net.Listener, error) { return endpoint.Listen(int(lastPort.Add(1))) }, dial: endpoint.Dial}
 }
 
