@@ -13,7 +13,6 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 // checkClientHabits covers requests that common clients send and that S3 accepts or refuses.
@@ -55,13 +54,13 @@ func checkClientHabits(f *fixture) {
 	require.Equal(f, created, f.requireStatus(http.StatusOK, "GET", "?uploads&prefix=ordered", nil).ListElements("UploadId"))
 }
 
-func checkRepeatedWrites(f *fixture, cluster *clustertest.Cluster) {
+func checkRepeatedWrites(f *fixture) {
 	f.bucket += "-once"
 	f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
-	lab := cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: f.bucket + ":write"})
+	lab := f.cluster.NewLab(clustertest.LabOptions{Name: "sequencer", Grants: f.bucket + ":write"})
 	client := clienttest.OpenOnLab(f, lab, coset.Options{Timeout: time.Minute})
 	writeOnly := *f
-	writeOnly.endpoint = gatewaytest.Start(f.T, client, gateway.Options{MinPartSize: minPartSize, DisableCache: true})
+	writeOnly.endpoint = f.serveClient(client, gateway.Options{MinPartSize: minPartSize, DisableCache: true})
 	for name, writer := range map[string]*fixture{"admin": f, "write-only": &writeOnly} {
 		for key, contents := range map[string][]byte{"/marker/": nil, "/small": generateBytes(1, 100), "/large": generateBytes(2, 1<<20)} {
 			etag := writer.putObject(name+key, contents)

@@ -28,7 +28,7 @@ func (f *fixture) openConnection(endpoint *gatewaytest.Endpoint) *net.TCPConn {
 }
 
 func checkAnonymousConnectionsAreEvicted(f *fixture) {
-	f.endpoint = gatewaytest.Start(f.T, f.client, gateway.Options{DescriptorLimit: 4})
+	f.endpoint = f.serveClient(f.client, gateway.Options{DescriptorLimit: 4})
 	oldest := f.openConnection(f.endpoint)
 	f.openConnection(f.endpoint)
 	f.putObject("key", nil)
@@ -72,7 +72,7 @@ func checkShutdownDuringDownloads(f *fixture) {
 }
 
 func checkIdleConnectionsFitMemoryLimit(f *fixture) {
-	endpoint, keptCount := gatewaytest.Start(f.T, f.client, gateway.Options{MemoryLimit: gateway.MinMemoryLimit}), 0
+	endpoint, keptCount := f.serveClient(f.client, gateway.Options{MemoryLimit: gateway.MinMemoryLimit}), 0
 	for range 260 {
 		connection := f.openConnection(endpoint)
 		_, err := io.WriteString(connection, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")

@@ -26,56 +26,98 @@ type fixture struct {
 	endpoint *gatewaytest.Endpoint
 	client   *coset.Client
 	bucket   string
+	cluster  *clustertest.Cluster
+	// isInMemory puts the gateways on the network of cluster, and not on loopback sockets.
+	isInMemory bool
 	// other is the same bucket through a second gateway with its own client.
 	other *fixture
 }
 
-// TestGateway runs the cases on one cluster, each in its own bucket.
+// TestGateway runs each case on its own cluster in virtual time.
 func TestGateway(t *testing.T) {
-	cluster := clustertest.Start(t, clustertest.Options{})
-	var templates [2]fixture
-	for i := range templates {
-		client := openClient(t, cluster, time.Minute)
-		options := gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit, Domains: []string{"s3.lab.example"}}
-		templates[i] = fixture{endpoint: gatewaytest.Start(t, client, options), client: client}
-	}
+	t.Parallel()
 	for name, run := range map[string]func(*fixture){
 		"objects": checkObjects, "keys": checkKeys, "listing": checkListing, "ranges": checkRanges,
 		"conditional-writes": checkConditionalWrites, "write-once": checkWriteOnce, "copies": checkCopies,
 		"two-gateways": checkTwoGateways, "md5-metadata": checkMD5Metadata,
 		"multipart": checkMultipart, "multipart-checksums": checkMultipartChecksums,
 		"upload-listing": checkUploadListing, "abort-race": checkAbortRace,
-		"refused-writes": checkRefusedWrites, "short-body": checkShortBody, "chunked": checkChunkedBodies,
-		"header-spelling": checkHeaderSpelling, "htslib-refusal": checkHtslibRefusal,
-		"abandoned-range": checkAbandonedRange, "stalled-downloads": checkStalledDownloads,
-		"slow-downloads": checkSlowDownloads, "sdk": checkSDK,
-		"virtual-hosts":           checkVirtualHosts,
+		"refused-writes": checkRefusedWrites, "chunked": checkChunkedBodies, "sdk": checkSDK, "virtual-hosts": checkVirtualHosts,
 		"ranges-with-static-keys": checkRangesWithStaticKeys, "ranges-with-tokens": checkRangesWithTokens, "version-regions": checkVersionRegions,
 		"ranges-after-metadata-update": checkRangesAfterMetadataUpdate,
 		"ranges-after-deletion":        checkRangesAfterDeletion, "ranges-of-kept-versions": checkRangesOfKeptVersions, "unpinned-ranges": checkUnpinnedRanges,
 		"overwrite-during-copy": checkOverwriteDuringCopy, "copies-onto-source": checkCopiesOntoSource, "shared-copies": checkCopySharesItsSource,
 		"copies-keep-file-mode": checkCopiesKeepFileMode, "metadata-round-trip": checkMetadataRoundTrip,
 		"mutation-limits": checkMutationLimits, "upload-conditions": checkUploadConditions,
-		"false-repetitions": func(f *fixture) { checkRepetitionsAfterOverwrite(f, cluster) },
+		"false-repetitions": checkRepetitionsAfterOverwrite,
 		"stale-md5":         checkStaleMD5, "part-positions": checkPartPositions,
-		"anonymous-connections": checkAnonymousConnectionsAreEvicted, "shutdown": checkShutdownDuringDownloads,
 		"last-modified": checkLastModifiedIsStartOfWrite, "dates-after-promotion": checkDateConditionsAfterPromotion,
-		"idle-connections": checkIdleConnectionsFitMemoryLimit, "browser-cache": checkBrowsersDoNotCache,
-		"computed-md5": checkComputedMD5, "prefix-copies": checkPrefixCopies, "self-move": checkMoveOntoItselfWithMetadata,
+		"browser-cache": checkBrowsersDoNotCache,
+		"computed-md5":  checkComputedMD5, "prefix-copies": checkPrefixCopies, "self-move": checkMoveOntoItselfWithMetadata,
 		"unpinned-self-copy": checkUnpinnedPartCopiesOntoSource, "write-once-move": checkMoveOntoItselfInWriteOnceBucket,
 		"listed-metadata":     checkListedMetadata,
 		"claimed-md5":         checkClaimedMD5,
 		"running-request-log": checkLogHasRunningRequest,
 		"key-pairs":           checkKeyPairs, "client-habits": checkClientHabits,
 		"deletes-while-paging": checkDeletesWhilePaging, "protected-deletes": checkProtectedDeletes, "keys-reload": checkKeysReload,
-		"people": func(f *fixture) { checkPeople(f, cluster) }, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
+		"people": checkPeople, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
 		"tagging": checkTagging, "write-once-tagging": checkTaggingInWriteOnceBucket,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS, "locks": checkLocks,
-		"repeated-writes": func(f *fixture) { checkRepeatedWrites(f, cluster) },
+		"repeated-writes": checkRepeatedWrites,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+				run(newFixture(t, startGateways(fixture{T: t, cluster: cluster, isInMemory: true}), name))
+			})
+		})
+	}
+}
+
+// TestGatewayOnSockets runs the cases that need the kernel's TCP on one cluster in real time, each in its own bucket.
+// They must not depend on how long a request takes.
+func TestGatewayOnSockets(t *testing.T) {
+	templates := startGateways(fixture{T: t, cluster: clustertest.Start(t, clustertest.Options{})})
+	for name, run := range map[string]func(*fixture){
+		"short-body": checkShortBody, "header-spelling": checkHeaderSpelling, "htslib-refusal": checkHtslibRefusal,
+		"abandoned-range": checkAbandonedRange, "stalled-downloads": checkStalledDownloads, "slow-downloads": checkSlowDownloads,
+		"anonymous-connections": checkAnonymousConnectionsAreEvicted, "shutdown": checkShutdownDuringDownloads,
+		"idle-connections": checkIdleConnectionsFitMemoryLimit,
 	} {
 		t.Run(name, func(t *testing.T) { run(newFixture(t, templates, name)) })
 	}
-	t.Run("cluster-loss", func(t *testing.T) { checkClusterLoss(newFixture(t, templates, "cluster-loss"), cluster) })
+	t.Run("cluster-loss", func(t *testing.T) { checkClusterLoss(newFixture(t, templates, "cluster-loss")) })
+}
+
+// startGateways returns two copies of template, each with its own client and gateway.
+func startGateways(template fixture) (templates [2]fixture) {
+	options := gateway.Options{MinPartSize: minPartSize, MemoryLimit: gateway.MinMemoryLimit, Domains: []string{"s3.lab.example"}}
+	for i := range templates {
+		template.client = openClient(template.T, template.cluster, time.Minute)
+		template.endpoint = template.serveClient(template.client, options)
+		templates[i] = template
+	}
+	return templates
+}
+
+// serveClient starts a gateway that runs until the test ends.
+func (f *fixture) serveClient(client *coset.Client, options gateway.Options) *gatewaytest.Endpoint {
+	if !f.isInMemory {
+		return gatewaytest.Start(f.T, client, options)
+	}
+	machine := f.cluster.NewLab(clustertest.LabOptions{})
+	listener, err := machine.NewEndpoint().Listen(9000)
+	require.NoError(f, err)
+	endpoint := gatewaytest.StartOnListener(f.T, client, options, listener)
+	endpoint.HTTPClient.Transport.(*http.Transport).DialContext = machine.DialContext
+	return endpoint
+}
+
+// newEndpoint returns the gateway of f with the default credentials and new connections.
+func (f *fixture) newEndpoint() *gatewaytest.Endpoint {
+	endpoint := gatewaytest.NewEndpoint(f.endpoint.URL)
+	endpoint.HTTPClient.Transport = f.endpoint.HTTPClient.Transport.(*http.Transport).Clone()
+	return endpoint
 }
 
 func openClient(t *testing.T, cluster *clustertest.Cluster, timeout time.Duration) *coset.Client {

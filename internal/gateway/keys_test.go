@@ -50,7 +50,7 @@ func checkKeyPairs(f *fixture) {
 	log, err := os.Create(filepath.Join(directory, "access.log"))
 	require.NoError(f, err)
 	f.Cleanup(func() { _ = log.Close() })
-	endpoint := gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path, AccessLog: slog.New(slog.NewJSONHandler(log, nil))})
+	endpoint := f.serveClient(f.client, gateway.Options{KeysFile: path, AccessLog: slog.New(slog.NewJSONHandler(log, nil))})
 	analyst, sequencer := f.signAs(endpoint, "analyst"), f.signAs(endpoint, "sequencer")
 	f.putObject("closed/a", []byte("secret"))
 	sequencer.putObject("open/a", []byte("ACGT"))
@@ -125,7 +125,7 @@ func checkKeysReload(f *fixture) {
 		text += formatEntry(accessKey, "")
 	}
 	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))
-	endpoint := gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path, Logger: slog.New(slog.DiscardHandler)})
+	endpoint := f.serveClient(f.client, gateway.Options{KeysFile: path, Logger: slog.New(slog.DiscardHandler)})
 	requireAccepted := func(expected ...string) {
 		var accepted []string
 		for _, accessKey := range accessKeys {
@@ -139,8 +139,8 @@ func checkKeysReload(f *fixture) {
 
 	text = formatEntry("broken", `prefixes = ["open/`) + formatEntry("kept", "") + formatEntry("renewed", formatExpiry(time.Hour)) +
 		formatEntry("emptied", "prefixes = []") + formatEntry("misspelled", "prefix = ['closed/']") + formatEntry("repeated", "") +
-		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 2020-01-31") +
-		formatEntry("quoted", "Expires_At = '2999-01-31'") + formatEntry("quoted-expired", "expires_at = '2020-01-31'") +
+		formatEntry("repeated", "") + formatEntry("expired", formatExpiry(-time.Second)) + formatEntry("expired-on-date", "expires_at = 1999-01-31") +
+		formatEntry("quoted", "Expires_At = '2999-01-31'") + formatEntry("quoted-expired", "expires_at = '1999-01-31'") +
 		formatEntry("ambiguous", "prefixes = ['open/']\nPrefixes = ['open/a']") +
 		formatEntry("narrowed", "") + formatEntry("narrowed", "prefix = ['closed/']\n# access_key = 'kept'")
 	require.NoError(f, os.WriteFile(path, []byte(text), 0o600))

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func checkListedMetadata(f *fixture) {
@@ -43,7 +42,7 @@ func checkListedMetadata(f *fixture) {
 	path := filepath.Join(f.TempDir(), "keys.toml")
 	keys := fmt.Appendf(nil, "[[key]]\naccess_key = 'lister'\nsecret_key = 'lister-secret'\nbuckets = [%q]\nactions = ['list']\n", f.bucket)
 	require.NoError(f, os.WriteFile(path, keys, 0o600))
-	lister := f.signAs(gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path}), "lister")
+	lister := f.signAs(f.serveClient(f.client, gateway.Options{KeysFile: path}), "lister")
 	lister.requireStatus(http.StatusOK, "GET", "?list-type=2", nil)
 	lister.requireError("AccessDenied", "GET", "?list-type=2&prefix=a&metadata=true", nil)
 	lister.requireError("AccessDenied", "GET", "?versions&prefix=a&metadata=true", nil)

@@ -31,7 +31,7 @@ func checkLocks(f *fixture) {
 	f.requireStatus(http.StatusOK, "PUT", "", nil, s3lock.BucketHeader, "true")
 	f.requireError("InvalidBucketState", "PUT", "?versioning", formatVersioning("Suspended"))
 	f.requireError("InvalidArgument", "PUT", "a", nil, headers[:2]...)
-	f.requireError("InvalidArgument", "PUT", "a", nil, s3lock.ModeHeader, "COMPLIANCE", s3lock.UntilHeader, "2001-01-01T00:00:00Z")
+	f.requireError("InvalidArgument", "PUT", "a", nil, s3lock.ModeHeader, "COMPLIANCE", s3lock.UntilHeader, "1999-01-01T00:00:00Z")
 
 	f.putObject("put", []byte("ACGT"), headers...)
 	f.putObject("copy", nil, append([]string{"X-Amz-Copy-Source", f.bucket + "/put"}, headers...)...)

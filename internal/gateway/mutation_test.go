@@ -44,7 +44,7 @@ func (f *fixture) requireRefusal(m mutation) {
 
 // checkMutationLimits sends every mutation with every limit. No limit holds, so applying it and refusing it both give an error.
 func checkMutationLimits(f *fixture) {
-	const past, future = "Sat, 01 Jan 2000 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
+	const past, future = "Fri, 01 Jan 1999 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
 	etag, sourceETag, upload := f.putObject("key", []byte("aaaa")), f.putObject("source", []byte("bbbb")), f.createUpload("key")
 	part, source := f.putPart(upload, 1, []byte("cccc")), []string{"X-Amz-Copy-Source", f.bucket + "/source"}
 	mutations := []mutation{
@@ -115,13 +115,13 @@ func checkUploadConditions(f *fixture) {
 }
 
 // checkRepetitionsAfterOverwrite sends requests that resemble an earlier write, although their contents are not stored.
-func checkRepetitionsAfterOverwrite(f *fixture, cluster *clustertest.Cluster) {
+func checkRepetitionsAfterOverwrite(f *fixture) {
 	f.bucket += "-once"
 	f.other.bucket = f.bucket
 	f.requireStatus(http.StatusOK, "PUT", "", nil, "X-Amz-Coset-Write-Once", "true")
-	lab, writeOnly := cluster.NewLab(clustertest.LabOptions{Name: "repeater", Grants: f.bucket + ":write"}), *f
+	lab, writeOnly := f.cluster.NewLab(clustertest.LabOptions{Name: "repeater", Grants: f.bucket + ":write"}), *f
 	writeOnly.client = clienttest.OpenOnLab(f, lab, coset.Options{Timeout: time.Minute})
-	writeOnly.endpoint = gatewaytest.Start(f.T, writeOnly.client, gateway.Options{})
+	writeOnly.endpoint = f.serveClient(writeOnly.client, gateway.Options{})
 	writeOnly.putObject("new", nil, "If-None-Match", "*")
 	writeOnly.requireError("PreconditionFailed", "PUT", "new", nil, "If-None-Match", "*")
 	writeOnly.putObject("key", []byte("aaaa"))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func checkObjects(f *fixture) {
@@ -187,7 +186,7 @@ func checkStaleMD5(f *fixture) {
 	upload := f.createUpload("parts", headers...)
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.putPart(upload, 1, data)))
 	limited := *f
-	limited.endpoint = gatewaytest.Start(f.T, f.client, gateway.Options{MD5SizeLimit: 1})
+	limited.endpoint = f.serveClient(f.client, gateway.Options{MD5SizeLimit: 1})
 	upload = limited.createUpload("unhashed", headers...)
 	limited.requireStatus(http.StatusOK, "POST", upload, formatCompletion(limited.putPart(upload, 1, data)))
 	limited.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/unhashed")

@@ -19,6 +19,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -29,7 +30,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/gateway/signature"
@@ -49,6 +49,23 @@ actions = ["read", "list", "write"]
 
 type tokenClaims = map[string]any
 
+// providerRouter maps each host name to the http.Handler of a provider. It needs no socket, so it works in virtual time.
+type providerRouter struct{ sync.Map }
+
+var providers providerRouter
+
+func init() { http.DefaultTransport = &providers }
+
+func (r *providerRouter) RoundTrip(request *http.Request) (*http.Response, error) {
+	provider, exists := r.Load(request.URL.Host)
+	if !exists {
+		return nil, fmt.Errorf("no provider has the host %s", request.URL.Host)
+	}
+	response := httptest.NewRecorder()
+	provider.(http.Handler).ServeHTTP(response, request)
+	return response.Result(), nil
+}
+
 // signInFixture is a gateway with one role, and that role's provider.
 type signInFixture struct {
 	*fixture
@@ -66,17 +83,18 @@ func newSigningKey(f *fixture) *ecdsa.PrivateKey {
 func newSignInFixture(f *fixture) *signInFixture {
 	s := &signInFixture{fixture: f, key: newSigningKey(f), keysPath: filepath.Join(f.TempDir(), "keys.toml")}
 	provider := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: s.key.Public(), KeyID: "key", Algorithm: oidc.ES256}}}
-	server := httptest.NewServer(provider)
-	f.Cleanup(server.Close)
-	provider.SetIssuer(server.URL)
-	s.issuer, s.roleEntry = server.URL, fmt.Sprintf(roleEntry, server.URL, f.bucket)
+	host := f.bucket + ".invalid"
+	providers.Store(host, provider)
+	s.issuer = "https://" + host
+	provider.SetIssuer(s.issuer)
+	s.roleEntry = fmt.Sprintf(roleEntry, s.issuer, f.bucket)
 	require.NoError(f, os.WriteFile(s.keysPath, []byte(s.roleEntry), 0o600))
 	s.gateway = s.startGateway("secret")
 	return s
 }
 
 func (s *signInFixture) startGateway(sessionSecret string) *gatewaytest.Endpoint {
-	return gatewaytest.Start(s.T, s.client, gateway.Options{KeysFile: s.keysPath, SessionSecret: []byte(sessionSecret)})
+	return s.serveClient(s.client, gateway.Options{KeysFile: s.keysPath, SessionSecret: []byte(sessionSecret)})
 }
 
 // replaceKeysFile returns once the gateway uses text.
@@ -159,7 +177,7 @@ func checkRefusedTokens(f *fixture) {
 	}
 }
 
-func checkPeople(f *fixture, cluster *clustertest.Cluster) {
+func checkPeople(f *fixture) {
 	s := newSignInFixture(f)
 	for _, key := range []string{"A", "A/x", "AB/x", "home/bob/x"} {
 		f.putObject(key, []byte(key))
@@ -193,7 +211,7 @@ func checkPeople(f *fixture, cluster *clustertest.Cluster) {
 	alice.endpoint.URL = s.startGateway("another lab's secret").URL
 	alice.requireError("InvalidAccessKeyId", "GET", "A/x", nil)
 
-	administrator := cluster.Administrator.OpenSession()
+	administrator := f.cluster.Administrator.OpenSession()
 	listPeople := func(action catalog.AuditAction, key string) map[string]bool {
 		people, query := map[string]bool{}, catalog.AuditQuery{Bucket: f.bucket, KeyPrefix: key, Action: action}
 		for page := (&catalog.AuditPage{IsTruncated: true}); page.IsTruncated; query.AfterSequence = page.NextAfterSequence {

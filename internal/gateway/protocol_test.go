@@ -16,9 +16,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func checkRefusedWrites(f *fixture) {
@@ -50,7 +48,7 @@ func checkRefusedWrites(f *fixture) {
 	}
 	f.requireError("BadDigest", "POST", "?delete", []byte(deletion), "X-Amz-Checksum-Crc32", formatCRC32(original))
 	wrongSecret := *f
-	wrongSecret.endpoint = gatewaytest.NewEndpoint(f.endpoint.URL)
+	wrongSecret.endpoint = f.newEndpoint()
 	wrongSecret.endpoint.Credentials.SecretKey = "wrong"
 	wrongSecret.requireError("SignatureDoesNotMatch", "DELETE", "key", nil)
 	f.requireContents("key", original)
@@ -210,11 +208,11 @@ func checkSlowDownloads(f *fixture) {
 }
 
 // checkClusterLoss loses too many servers during a download: the client must see an error, never a short body.
-func checkClusterLoss(f *fixture, cluster *clustertest.Cluster) {
+func checkClusterLoss(f *fixture) {
 	f.putObject("key", generateBytes(1, streamSize))
-	f.endpoint = gatewaytest.Start(f, openClient(f.T, cluster, 5*time.Second), gateway.Options{DisableCache: true})
+	f.endpoint = f.serveClient(openClient(f.T, f.cluster, 5*time.Second), gateway.Options{DisableCache: true})
 	body := f.openResponse(f.sendRaw(0, "GET", "key", nil), http.StatusOK)
-	cluster.Stop("g00", "g01")
+	f.cluster.Stop("g00", "g01")
 	_, err := io.Copy(io.Discard, body)
 	require.ErrorContains(f, err, "reset")
 	f.requireError("ServiceUnavailable", "GET", "key", nil)

@@ -39,7 +39,7 @@ func (f *fixture) requireOverwriteError(response gatewaytest.Response) {
 // newProcess returns a client with one connection of its own, as a process that sends one request at a time.
 func (f *fixture) newProcess() *fixture {
 	process := *f
-	process.endpoint = gatewaytest.NewEndpoint(f.endpoint.URL)
+	process.endpoint = f.newEndpoint()
 	process.endpoint.HTTPClient.Transport.(*http.Transport).MaxConnsPerHost = 1
 	f.Cleanup(process.endpoint.HTTPClient.CloseIdleConnections)
 	return &process

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/gateway"
 	"github.com/tinmoor/coset/internal/gateway/accesslog"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 // checkLogHasRunningRequest copies the log's directory during a request, which is what a killed gateway leaves.
@@ -31,7 +30,7 @@ func checkLogHasRunningRequest(f *fixture) {
 		if isStandardError {
 			options.AccessLogFile, options.Logger, expectedCount = nil, slog.New(slog.NewTextHandler(log, nil)), 2
 		}
-		f.endpoint = gatewaytest.Start(f.T, f.client, options)
+		f.endpoint = f.serveClient(f.client, options)
 		process := f.newProcess()
 		ctx := httptrace.WithClientTrace(f.Context(), &httptrace.ClientTrace{Got100Continue: func() {
 			assert.NoError(f, os.CopyFS(snapshotDirectory, os.DirFS(directory)))

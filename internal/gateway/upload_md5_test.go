@@ -18,7 +18,6 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func (f *fixture) assertMD5(key string, contents []byte) {
@@ -54,7 +53,7 @@ func TestMultipartUploadHasMD5OfItsListedParts(t *testing.T) {
 func checkClaimedMD5(f *fixture) {
 	contents, stale := []byte("ACGT"), md5.Sum(nil)
 	staleText, limited := base64.StdEncoding.EncodeToString(stale[:]), *f
-	limited.endpoint = gatewaytest.Start(f.T, f.client, gateway.Options{MD5SizeLimit: 1})
+	limited.endpoint = f.serveClient(f.client, gateway.Options{MD5SizeLimit: 1})
 	for key, headers := range map[string][]string{
 		"rclone": {"User-Agent", "rclone/v1.60", "X-Amz-Meta-Md5chksum", staleText},
 		"s3cmd":  {"User-Agent", "", "X-Amz-Meta-S3cmd-Attrs", fmt.Sprintf("md5:%x", stale)},

@@ -13,7 +13,6 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway"
-	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
 
 func formatVersioning(status string) []byte {
@@ -30,7 +29,7 @@ func (f *fixture) signWithLimits(limits string) *fixture {
 	path := filepath.Join(f.TempDir(), "keys.toml")
 	pair := `key = [{access_key = "member", secret_key = "member-secret", buckets = ["*"], ` + limits + `}]`
 	require.NoError(f, os.WriteFile(path, []byte(pair), 0o600))
-	return f.signAs(gatewaytest.Start(f.T, f.client, gateway.Options{KeysFile: path}), "member")
+	return f.signAs(f.serveClient(f.client, gateway.Options{KeysFile: path}), "member")
 }
 
 const memberActions = `actions = ["read", "list", "write", "delete"]`

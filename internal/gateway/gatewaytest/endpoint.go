@@ -7,6 +7,7 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
+	"net"
 	"net/http"
 	"testing"
 	"time"
@@ -43,10 +44,16 @@ func NewEndpoint(url string) *Endpoint {
 // Start serves client on a loopback port in this process until the test ends.
 func Start(test testing.TB, client *coset.Client, options gateway.Options) *Endpoint {
 	test.Helper()
+	listener, err := httpserver.Listen("127.0.0.1:0", nil)
+	require.NoError(test, err)
+	return StartOnListener(test, client, options, listener)
+}
+
+// StartOnListener is Start on listener.
+func StartOnListener(test testing.TB, client *coset.Client, options gateway.Options, listener net.Listener) *Endpoint {
+	test.Helper()
 	options.Credentials = Credentials
 	handler, err := gateway.New(client, options)
-	require.NoError(test, err)
-	listener, err := httpserver.Listen("127.0.0.1:0", nil)
 	require.NoError(test, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	serveErrors := make(chan error, 1)
