@@ -86,6 +86,7 @@
 - [Keeping an upload's parts in one group per sync](sync-groups.md)
 - [What sync may reuse](sync-verification.md)
 - [Tags, the change log, find and expiry](tags-and-changes.md)
+- [Tests on a slow machine](test-scheduling.md)
 - [Where the time of the main job goes](time-breakdown.md)
 - [Timers that an election or a restart reset](timers-across-elections.md)
 - [What limited transfers after extents](transfer-limits.md)

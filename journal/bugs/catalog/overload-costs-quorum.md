@@ -28,4 +28,4 @@ did not even finish its start in 3 of 4 runs, and that of dea6961 did in all 4.
 **Tests.** `TestFollowersDoNotDialEveryServerForTheirFirstLease`. `TestFollowerRenewsTheLeaseWhileTheLeaderReachesOnlyVoters` guards the fallback.
 
 **Seen again** when CI ran the race detector beside all other tests, which took 19 minutes. A put of `TestHealthyCluster/memory_limit` timed out because the catalog did not answer, at a load
-average of up to 150 on 32 cores. CPU starvation is the likely cause, and is not confirmed. CI runs the two stages in sequence again.
+average of up to 150 on 32 cores. CPU starvation is the likely cause, and is not confirmed. Those tests have since [moved to virtual time](../../decisions/test-scheduling.md).

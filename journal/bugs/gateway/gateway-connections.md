@@ -11,4 +11,4 @@ signature is reset. The metrics and dashboard endpoints do the same at 256 conne
 
 **Cost.** A flood that replaces all such connections within one handshake still disturbs new clients.
 
-**Tests.** `TestStalledBodyOfRefusedRequestTimesOut` and `TestGateway/anonymous-connections`.
+**Tests.** `TestStalledBodyOfRefusedRequestTimesOut` and `TestGatewayOnSockets/anonymous-connections`.

@@ -11,4 +11,4 @@ An unknown access key is logged, unless it is a secret key. SIGKILL still loses 
 
 **Cost.** Two system calls per read.
 
-**Tests.** `TestGateway/shutdown` and `/key-pairs`. SIGKILL was checked only with the tester's script.
+**Tests.** `TestGatewayOnSockets/shutdown` and `TestGateway/key-pairs`. SIGKILL was checked only with the tester's script.

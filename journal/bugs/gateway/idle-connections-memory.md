@@ -10,4 +10,4 @@
 
 **Cost.** Further clients connect once per request.
 
-**Tests.** `TestGateway/idle-connections`.
+**Tests.** `TestGatewayOnSockets/idle-connections`.

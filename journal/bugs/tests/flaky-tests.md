@@ -31,7 +31,7 @@ One pass of the new tests costs about 1,550 CPU seconds. These counts do not exc
 |---|---|
 | `TestDeploymentRehearsal` | [`admin check` gave up after one probe](../catalog/check-reports-share-after-one-failed-probe.md) |
 | `TestSilentServersDoNotRaiseReadP99` | It allows 9 slow reads. Of 30 runs, 26 had none, 2 had one and 2 had seven: the first six after the partition, and one 2.1 s after it. By reading, the six precede the suspicion of a preferred voter, and the other meets its replacement. Both follow from virtual timers, and not from load |
-| `TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies`, `TestOneLyingFollowerCannotDecideALookup` | Under the race detector, with under 2 cores, they took 50 s and 20 s of their 60 s. They [still fail with one core](../catalog/overload-costs-quorum.md). `make race` leaves a quarter of the cores to such tests. They were not changed |
+| `TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies`, `TestOneLyingFollowerCannotDecideALookup` | Under the race detector, with under 2 cores, they took 50 s and 20 s of their 60 s. They [still fail with one core](../catalog/overload-costs-quorum.md). They later failed CI, and [moved to virtual time](../../decisions/test-scheduling.md) |
 
 ## A descriptor that the garbage collector closed
 
@@ -61,7 +61,7 @@ first burst seemed to have met no queue. The startup then multiplied the window 
 |---|---|---|
 | `TestUpgradeMigratesKilledCluster` | After a clean stop of 0.4.0, the migration refused an unapplied entry. Its kind was not recorded, and the failure was not reproduced. By reading, the likely one is a change of the voters, which the leader starts when one is slow | The migration drops one such change, and confirmations of certificates. It still refuses an unapplied move or new placement, which servers also issue without a client |
 | `TestAccessControl/operate` | 13 servers missed the 2 s timeout of `doctor`, which reported them as unreachable | `status`, `doctor` and the checks of fleet changes ask again, for 8 s, each server that timed out although the catalog lists it as up |
-| `TestHealthyCluster` | In real time under the race detector, 75 servers need more CPU time than they got in 2 minutes. With one shared core, two starts had not finished after 3 minutes | It runs in virtual time, with the same assertions. The gateway's tests still start clusters in real time |
+| `TestHealthyCluster` | In real time under the race detector, 75 servers need more CPU time than they got in 2 minutes. With one shared core, two starts had not finished after 3 minutes | It runs in virtual time, with the same assertions. Most of the gateway's tests [followed](../../decisions/test-scheduling.md) |
 | `TestRepairTakesWhatReadersLeave` | It never failed. One case measures 1.29 against a bound of 1.3, and two runs with different `GOMAXPROCS` gave equal results in all 16 cases | None |
 
 ## A share that reached a restarted server
