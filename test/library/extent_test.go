@@ -192,6 +192,20 @@ func TestSuccessorsOfCommittedPartsShareOneSync(t *testing.T) {
 	})
 }
 
+func TestFastSyncDoesNotWaitForSuccessors(t *testing.T) {
+	runOnCluster(t, 5, func(t *testing.T, cluster *clustertest.Cluster) {
+		client := openClient(t, cluster, coset.Options{})
+		u := createTestUpload(t, client, "key", 5, 1000)
+		runConcurrently(t, 4, func(index int) error {
+			pause := callbackReader(func() { time.Sleep(20 * time.Millisecond) })
+			return u.putInput(t.Context(), client, index, io.MultiReader(pause, newStream(u.contents[index])))
+		})
+		startTime := time.Now()
+		require.NoError(t, u.putPart(client, 4))
+		require.Less(t, time.Since(startTime), 25*time.Millisecond, "3 successors are missing")
+	})
+}
+
 func TestRepeatedAndFailedPartsTakeNewRows(t *testing.T) {
 	runWithAppendLog(t, 5, func(t *testing.T, cluster *clustertest.Cluster, log *appendLog) {
 		client, errInput := openClient(t, cluster, coset.Options{MemoryLimit: smallMemoryLimit}), errors.New("input")

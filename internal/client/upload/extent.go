@@ -50,8 +50,9 @@ type extent struct {
 
 	// The attempt's mutex guards the rest. assigned holds the uncommitted pieces in the order of their rows.
 	assigned []*pendingPiece
-	// syncs holds the syncs that no commit covers yet, in order.
+	// syncs holds the syncs that no commit covers yet, in order. syncTime is when the last one was added.
 	syncs             []*writeBatch
+	syncTime          time.Duration
 	committedRowCount int64
 	// isCommitting is set during a commit, and hasSentCommit from the first on.
 	isCommitting, hasSentCommit bool
@@ -266,7 +267,7 @@ func (e *extent) setMode(batch *writeBatch, mode shareapi.AppendMode) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.rowCount > e.syncedRowCount {
-		e.syncs = append(e.syncs, batch)
+		e.syncs, e.syncTime = append(e.syncs, batch), wait.GetMonotonicTime()
 	}
 	e.syncedRowCount, e.syncedBytes, e.isClosed = e.rowCount, e.byteCount, mode == shareapi.AppendAndClose
 	e.isClosing = e.isClosing || e.isClosed

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
@@ -71,7 +72,7 @@ func (e *extent) commit(c *extentCommit) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	defer wait.SendSignal(e.signal)
-	e.writer.recordCommit(c, results, err)
+	e.writer.recordCommit(c, results, wait.GetMonotonicTime()-e.syncTime, err)
 	if e.isCommitting = false; err != nil {
 		if e.commitErr, e.err = err, err; errors.Is(err, errcode.ErrStale) && e.isPlacementReplaced(u.catalog.GetCachedMap()) {
 			e.deadline.Restart(wait.GetMonotonicTime())
@@ -86,7 +87,8 @@ func (e *extent) commit(c *extentCommit) {
 }
 
 // recordCommit frees the committed pieces and ends their parts. A refusal leaves both for the next extent.
-func (w *extentWriter) recordCommit(c *extentCommit, results []catalogclient.PartResult, err error) {
+// The next sync waits for their successors for at most syncDuration, the time that one more sync and commit would take.
+func (w *extentWriter) recordCommit(c *extentCommit, results []catalogclient.PartResult, syncDuration time.Duration, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, part := range c.parts {
@@ -99,7 +101,7 @@ func (w *extentWriter) recordCommit(c *extentCommit, results []catalogclient.Par
 	if err != nil {
 		return
 	}
-	w.hasCommitted, w.commitTime, w.expectedPartCount = true, wait.GetMonotonicTime(), len(c.parts)
+	w.hasCommitted, w.expectedPartCount, w.successorDeadline = true, len(c.parts), wait.GetMonotonicTime()+min(arrivalTimeout, syncDuration)
 	for _, pending := range c.pieces {
 		part := pending.part
 		part.appended.Pieces = append(part.appended.Pieces, pending.location)

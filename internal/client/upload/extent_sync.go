@@ -13,7 +13,7 @@ import (
 const (
 	// syncBytes of an upload are always worth a sync: 10 per GB. That is more than the AWS CLI has in flight.
 	syncBytes = 96 << 20
-	// An input that has delivered nothing for arrivalTimeout is not waited for, nor is the successor of a part that was committed that long ago.
+	// An input that has delivered nothing for arrivalTimeout is not waited for. That also bounds the wait for the successor of a committed part.
 	arrivalTimeout = 50 * time.Millisecond
 	// A sync is deferred for at most maxPartSyncDelay if a part waits for it, and otherwise for maxSyncDelay.
 	maxPartSyncDelay = 2 * time.Second
@@ -47,7 +47,7 @@ func (e *extent) selectLastMode(pending *pendingPiece) shareapi.AppendMode {
 // isSyncDueLocked reports whether the unsynced rows must wait no longer. The caller holds the attempt's mutex and the writer's.
 func (e *extent) isSyncDueLocked(now time.Duration) bool {
 	w, budget := e.writer, e.uploader.Budget
-	hasWaitingPart, expectsPiece := false, len(w.queue) > 0 || w.expectedPartCount > 0 && now-w.commitTime < arrivalTimeout
+	hasWaitingPart, expectsPiece := false, len(w.queue) > 0 || w.expectedPartCount > 0 && now < w.successorDeadline
 	for _, part := range w.parts {
 		phase, readTime, _ := part.reader.GetActivity()
 		hasWaitingPart = hasWaitingPart || part.isRead

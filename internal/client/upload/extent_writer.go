@@ -39,9 +39,9 @@ type extentWriter struct {
 	isEnding bool
 	// hasCommitted is set once a commit has succeeded, and mayHaveCommitted once one was sent.
 	hasCommitted, mayHaveCommitted bool
-	// A caller usually starts another part for each that has ended. expectedPartCount counts those that have not followed the commit at commitTime.
+	// A caller usually starts another part for each that has ended. expectedPartCount counts those that are awaited until successorDeadline.
 	expectedPartCount int
-	commitTime        time.Duration
+	successorDeadline time.Duration
 }
 
 // pendingPiece is a piece that is not committed.
