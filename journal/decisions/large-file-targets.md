@@ -9,11 +9,11 @@ Each row has a target, its limit and the designs that were measured. Unless a fi
 | The same: write | 9.9 (9.6 to 11.2) | 6.1 (5.8 to 6.5) | 7.5 | 5.5 | Below |
 | The same in `make bench-disks`, quiet: read; write | 6.8; 18 | 6.4; 9.5 | | | Below |
 | Read seeks per server and GB, quiet | 163 | 22 | 25 | 12 | [The manual](../../docs/benchmarks.md#hard-disks) |
-| Write seeks, in virtual time | 191 in `make bench-disks` | **45 to 46** | 40 | 37 | [sync-groups.md](sync-groups.md) |
+| Write seeks, in virtual time | 191 in `make bench-disks` | **36 to 46** | 40 | 37 | [sync-groups.md](sync-groups.md) |
 | Catalog per voter at 2 PB | 39 GB | 1.9 GB | 2 GB | 0.5 GB | 954 bytes per file of 1 GB; [manifests.md](manifests.md) |
 | Round trips: cold put; cold get; part; completion | 9; 6; 3; 7 | 5; 4; 2; 2 | 5; 4; 2; 2 | 4; 4; 2; 2 | `TestRoundTripsAndConnectionsOfNewClients`, `TestRoundTripsOfMultipartUpload` |
 | Peak memory with 100 uploads of 5 parts at once, at a limit of 256 MB | | 211 MB | 256 MB | | s5cmd, one run; `TestManyUploadsWithOneStalledPartKeepTheMemoryLimit` adds reversed parts and a stalled one |
-| 4 KB reads per second, quiet | 11,415 | **10,327** before the changes below | 10,845 | | Below |
+| 4 KB reads per second over those of 790e806, quiet | 1 | **0.88 to 0.93** | 0.95 | | Below |
 
 `TestPowerLossAtEachPointOfAnExtentsLife` and `TestPowerLossKeepsAcknowledgedParts` discard unsynced writes, and lose no acknowledged part.
 
@@ -38,28 +38,33 @@ The limit is the sum of the arithmetic with one MD5 and VAES, and of the kernel'
 
 ## One file of 1 GB
 
-The targets are aws, s5cmd and rclone within 25% of a null server or of one MD5, and `coset put` and `get` at twice MinIO with s5cmd where the MD5 allows. The suite `gateway-tools-tmpfs` measures both.
-**It has no result of this release on a quiet machine, so neither is shown.**
+The targets are aws, s5cmd and rclone within 25% of a null server or of one MD5, and `coset put` and `get` at twice MinIO with s5cmd where the MD5 allows. This is one run of the suite `gateway-tools-tmpfs` on a
+quiet machine, in MB/s, with the sync groups but before their bound for fast disks. One MD5 cannot be split among cores, and ran at 650 MB/s on another machine, which limits every write.
 
-One MD5 cannot be split among cores. At 0.65 GB/s it limits any upload of 1 GB to 1.55 s. On 8 cores, the null server took 3.8 s with aws, 0.9 s with s5cmd and 4.3 s with rclone, and MinIO with s5cmd 3.4 s
-to write and 2.0 s to read. So the MD5 leaves `coset put` at most 2.2 times MinIO.
+| Client | Write | The null server, or MinIO | Over the limit | Read | The null server, or MinIO | Ratio |
+|---|---|---|---|---|---|---|
+| aws | 249 | 379 | **0.66** | 282 | 329 | 0.86 |
+| s5cmd | 586 | 1,506 | 0.90 of the MD5 | 1,378 | 1,681 | 0.82 |
+| rclone | 199 | 277 | **0.72** | 386 | 401 | 0.96 |
+| The CLI, beside MinIO | 572 | 561 | 0.88 of the MD5 | 1,261 | 766 | **1.65** |
 
-| Design, each alone in a prototype on those cores | Before | After |
+| Design, each alone in a prototype on 8 cores | Before | After |
 |---|---|---|
 | The MD5 from the request bodies, at 20 ms: aws; s5cmd; rclone | 11.0; 7.0; 13.7 s | 7.4; 4.6; 11.5 s |
 | The MD5 of `coset put` on its own goroutine | 2.9 s | 2.5 s |
 | VAES, not adopted: CPU-s per GB of `coset get`; `put` | 4.1; 7.2 | 3.5; 6.5 |
 
 What stands in the way of an upload is that S3 clients send nothing while their parts wait for the sync and the commit, which is [half of a round](transfer-limits.md#writes-wait-for-their-acknowledgement) at 10 Gbit/s and 20 ms.
+A null server answers at once. Acknowledging a part earlier would break the promise for it. `coset get` writes its file through one inode's lock, and [parallel writes and a mapping](large-files.md#what-did-not-help) did not help; it was not profiled again.
 
 ## Write seeks
 
-The limit of 37 is [counted there](sync-groups.md#limit), beside five designs. The remaining 8 or 9 are the short last round of a file, and the rounds that the window or the memory cuts (inferred).
+The limit of 37 is [counted there](sync-groups.md#limit), beside six designs. What exceeds it is the short last round of a file, and the rounds that the window or the memory cuts (inferred).
 [extent-store.md](extent-store.md#what-remains) has the designs on the server. Files of 250 MB cannot reach 40: their 5 seeks each are 20 per GB, beside the 24 of the syncs.
 
 ## Reads of 4 KB
 
-A read is 8 lookups and 54 requests for shares, and at 256 readers it is bound by the cores. So the limit is the rate of 790e806 less the work that this release adds to a lookup.
+A read is 8 lookups and 54 requests for shares. If the cores bind it, the limit is the rate of 790e806 less the work that this release adds to a lookup.
 
 | Percent of all CPU time, in one profile of 40,000 reads each | 790e806 | Before | Change |
 |---|---|---|---|
@@ -67,6 +72,10 @@ A read is 8 lookups and 54 requests for shares, and at 256 readers it is bound b
 | Decoding the requests for shares | 2.7 | 3.4 | `shareapi.DecodeReadRequest`: no reflection and one allocation. The optional generation had added a second pass |
 | The voters' lookups | 10.0 | 12.6 | None |
 | All | 100 | 104 | |
+
+Afterwards, decoding took 0.27 s per 30,000 reads against 1.62 s in 790e806, and the servers' whole handling of the shares 6.3 s against 7.3 s. The tables were not measured alone.
+**The rate did not follow.** On a quiet machine it was 0.90 of 790e806 before, and 0.93, 0.88 and 0.88 afterwards. So CPU time explains at most half of the gap. The first read of each of the 2,000 files also waits for
+[the sync of its audit record](read-records.md), which 790e806 did not promise, and the lookups behind it on the connection are held meanwhile. That was not measured by itself.
 
 The lookup's growth is the key's history (1.2, a third read of the database), the audit record (0.9), and a longer record and answer (about 1).
 

@@ -25,10 +25,11 @@ Cells are seeks per GB on a server without a voter, and MB/s. Each pair is one r
 | A: until the previous sync is committed | 58, 328; 54, 326 | 46, 448 | |
 | B: up to 50 ms after a commit, for as many new parts as it has ended | 42, 329 | 71, 519 | |
 | A, and a fixed 5 ms after each commit | 46, 324 | 39, 426 | |
-| **A and B** | 46, 323 | 45, 514 | 46, 315 |
+| A and B | 46, 323 | 45, 514 | 46, 315 |
+| **A and B, with B at most as long as the last sync and commit** | 36, 330 | 46, 503 | 46, 316 |
 
 A alone leaves two groups that take turns. B alone keeps a group together, but does not join the groups that a shortage of memory makes. The fixed delay would slow a client that sends one part at a
-time, which B does not: its one successor has arrived.
+time, which B does not: its one successor has arrived. The last bound is for fast disks and short round trips, where a wait of 50 ms would cost more than the sync that it saves.
 
 ## Cost
 
