@@ -73,7 +73,7 @@ A read is 8 lookups and 54 requests for shares. If the cores bind it, the limit 
 | The voters' lookups | 10.0 | 12.6 | None |
 | All | 100 | 104 | |
 
-Afterwards, decoding took 0.27 s per 30,000 reads against 1.62 s in 790e806, and the servers' whole handling of the shares 6.3 s against 7.3 s. The tables were not measured alone.
+Afterwards, in one profile each, decoding took 0.27 CPU-s against 1.62 in 790e806, and the cached reads of shares 6.3 against 7.3. The tables were not measured alone.
 **The rate did not follow.** On a quiet machine it was 0.90 of 790e806 before, and 0.93, 0.88 and 0.88 afterwards. So CPU time explains at most half of the gap. The first read of each of the 2,000 files also waits for
 [the sync of its audit record](read-records.md), which 790e806 did not promise, and the lookups behind it on the connection are held meanwhile. That was not measured by itself.
 
