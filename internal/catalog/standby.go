@@ -17,6 +17,8 @@ type StandbyReport struct {
 	OverdueSlots []uint8 `cbor:",omitempty"`
 	// Problem says why a spare's last attempt at a takeover failed.
 	Problem string `cbor:",omitempty"`
+	// HasNeededShare means that the machine stores a share that an unreadable segment needs, and that the holder of its slot lacks.
+	HasNeededShare bool `cbor:",omitempty"`
 }
 
 // StandbyUpdate is the leader's reply to a StandbyReport.
@@ -25,6 +27,8 @@ type StandbyUpdate struct {
 	AssignedSlot *uint8 `cbor:",omitempty"`
 	// DeadLogCursor is that of GroupUpdate.
 	DeadLogCursor uint64
+	// HasUnreadableSegment means that a segment that lacks a share in the machine's group has a rank below its dimension.
+	HasUnreadableSegment bool `cbor:",omitempty"`
 }
 
 // StandbyStatus describes a machine that has recently sent a StandbyReport.

@@ -258,7 +258,7 @@ func (s *Server) startServices() (err error) {
 	}
 	takeovers := takeover.NewService(takeover.ServiceOptions{
 		Options: s.getTakeoverOptions(), Server: s.TransportServer, DiskID: s.Store.GetDiskID(), SetDeadLogEnd: s.collector.SetDeadLogEnd,
-		IsDiskWorking: func() bool { return s.Store.GetMonitor().GetHealth().Failure == nil },
+		IsDiskWorking: func() bool { return s.Store.GetMonitor().GetHealth().Failure == nil }, ProbeOwnStore: s.shares.ProbeStore,
 	})
 	s.tasks.Go(func() { s.stop(takeovers.Run(s.ctx)) })
 	s.tasks.Go(func() { revocations.FollowCatalog(s.ctx, s.Catalog, logRevocationError) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -21,6 +22,8 @@ type ServiceOptions struct {
 	IsDiskWorking func() bool
 	// SetDeadLogEnd receives the cursor at the end of the group's dead log while no coordinator polls this machine.
 	SetDeadLogEnd func(cursor uint64)
+	// ProbeOwnStore answers a probe from this machine's store. The transport would send it to the holder.
+	ProbeOwnStore func(*shareapi.ProbeRequest) *shareapi.ProbeResponse
 }
 
 // Service is a server's part in takeovers: it records claims, signs for the spares of its group, and stands by while another
@@ -93,17 +96,25 @@ func sendReport(ctx context.Context, options *Options, outages *outageTracker, r
 
 // reportStandby offers this machine for its slot while another holds it.
 func (s *Service) reportStandby(ctx context.Context) {
-	wasHolder := !s.machine.IsSpare()
+	wasHolder, search := !s.machine.IsSpare(), &shareSearch{Service: s}
+	defer search.stop()
 	for isDone := false; !isDone; isDone = wait.Sleep(ctx, getInterval(&s.options.Options)) != nil {
 		isHolder := s.isHolder()
 		if isHolder != wasHolder {
 			s.options.Logger.Info("the machine of this server has changed", "machine", s.options.Catalog.GetCachedMap().GetHolder(s.self))
 		}
 		if wasHolder = isHolder; isHolder || !s.options.IsDiskWorking() {
+			search.stop()
 			continue
 		}
-		if update := sendReport(ctx, &s.options.Options, &s.outages, catalog.StandbyReport{Disk: s.options.DiskID}); update != nil {
+		report := catalog.StandbyReport{Disk: s.options.DiskID, HasNeededShare: search.hasNeededShare.Load()}
+		if update := sendReport(ctx, &s.options.Options, &s.outages, report); update != nil {
 			s.options.SetDeadLogEnd(update.DeadLogCursor)
+			if update.HasUnreadableSegment {
+				search.start(ctx)
+			} else {
+				search.stop()
+			}
 		}
 	}
 }

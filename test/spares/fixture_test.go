@@ -27,15 +27,23 @@ type fixture struct {
 	objects map[string][]byte
 }
 
-// runLongFixture is runFixture for a test that -short skips.
-func runLongFixture(t *testing.T, groupCount int, test func(f *fixture)) {
+func skipIfShort(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a cluster for virtual minutes")
 	}
+}
+
+// runLongFixture is runFixture for a test that -short skips.
+func runLongFixture(t *testing.T, groupCount int, test func(f *fixture)) {
+	skipIfShort(t)
 	runFixture(t, groupCount, test)
 }
 
 func runFixture(t *testing.T, groupCount int, test func(f *fixture)) {
+	runFixtureWithGracePeriod(t, groupCount, gracePeriod, test)
+}
+
+func runFixtureWithGracePeriod(t *testing.T, groupCount int, gracePeriod time.Duration, test func(f *fixture)) {
 	t.Parallel()
 	options := clustertest.Options{GroupCount: groupCount, SpareCount: 2, Timing: topology.Timing{GracePeriod: gracePeriod, Retention: time.Second}}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {

@@ -143,7 +143,7 @@ func (m *marginMeter) measurePlacement(ctx context.Context, state *placementStat
 	if state.surveyedSequence >= state.totals.LastSequence {
 		return result
 	}
-	if m.probeQuota.Load() <= 0 || visitIndexAfter(ctx, m.cluster, state.placement.ID, state.surveyedSequence,
+	if m.probeQuota.Load() <= 0 || survey.VisitIndexPages(ctx, m.cluster.Catalog, state.placement.ID, state.surveyedSequence, catalogTimeout,
 		func(entries []catalog.IndexEntry, request *shareapi.ProbeRequest) error {
 			if m.probeQuota.Add(-int64(len(entries))) < 0 {
 				return errProbeLimit

@@ -63,23 +63,7 @@ func probePlacement(ctx context.Context, cluster *session.Session, placement *to
 // VisitIndexPages calls visit with each page of a placement's segments, and with the request that probes for them.
 func VisitIndexPages(ctx context.Context, cluster *session.Session, placement topology.PlacementID,
 	visit func([]catalog.IndexEntry, *shareapi.ProbeRequest) error) error {
-	return visitIndexAfter(ctx, cluster, placement, 0, visit)
-}
-
-func visitIndexAfter(ctx context.Context, cluster *session.Session, placement topology.PlacementID, sequence uint64,
-	visit func([]catalog.IndexEntry, *shareapi.ProbeRequest) error) error {
-	for {
-		listContext, cancel := context.WithTimeout(ctx, catalogTimeout)
-		page, err := cluster.Catalog.ListPlacementSegments(listContext, placement, sequence, 0)
-		cancel()
-		if err != nil || len(page.Entries) == 0 {
-			return err
-		}
-		sequence = page.Entries[len(page.Entries)-1].Sequence
-		if err := visit(page.Entries, survey.NewRequest(0, survey.ListPointers(page.Entries))); err != nil || !page.IsTruncated {
-			return err
-		}
-	}
+	return survey.VisitIndexPages(ctx, cluster.Catalog, placement, 0, catalogTimeout, visit)
 }
 
 func probeSegments(ctx context.Context, cluster *session.Session, placement *topology.Placement, request *shareapi.ProbeRequest) error {

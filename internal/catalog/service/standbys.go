@@ -25,6 +25,8 @@ type standby struct {
 	mapVersion uint64
 	// unreadableSince is the time since which the machine's group has reported an unreadable segment, or nil.
 	unreadableSince *time.Duration
+	// nextTurnAt is the earliest time at which a machine that has lost its slot for an unreadable segment can get it back for another.
+	nextTurnAt time.Duration
 }
 
 func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, report *catalog.StandbyReport) (*catalog.StandbyUpdate, error) {
@@ -40,7 +42,7 @@ func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, 
 	if err != nil {
 		return nil, err
 	}
-	update := &catalog.StandbyUpdate{DeadLogCursor: groupUpdate.DeadLogCursor}
+	update := &catalog.StandbyUpdate{DeadLogCursor: groupUpdate.DeadLogCursor, HasUnreadableSegment: leader.hasUnreadableSegment(machine.Group)}
 	if !peer.IsServer() {
 		update.AssignedSlot = leader.assignSlot(summary, machine, report)
 	} else if change := leader.planHolderChange(summary, peer, report, groupUpdate); change != nil {
@@ -97,8 +99,8 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 }
 
 // planHolderChange returns the change that gives peer its slot, or nil. Any machine gets a slot that is overdue. A primary also gets
-// it once the coordinator has excluded the spare, and no segment needs the spare's share. While a segment is unreadable, the machines
-// of a slot alternate, because repair can read only the holder's shares.
+// it once the coordinator has excluded the spare, and no segment needs the spare's share. A machine with a share that an unreadable
+// segment needs replaces a running holder, because reads and repair reach only holders.
 func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Peer, report *catalog.StandbyReport,
 	update *catalog.GroupUpdate,
 ) *commands.HolderChange {
@@ -113,9 +115,11 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 		record.unreadableSince = nil
 	} else if record.unreadableSince == nil {
 		record.unreadableSince = new(c.now)
-	} else if c.now-*record.unreadableSince >= getAlternationDelay(&summary.Config.Timing, machine) {
+	} else if timing := &summary.Config.Timing; report.HasNeededShare &&
+		c.now >= max(record.nextTurnAt, *record.unreadableSince+catalog.GetStandbyTimeout(timing)) {
 		record.unreadableSince, record.sequences, change.IsForced = nil, nil, true
-		c.recordStandbyLocked(summary, holder).Slot = &server.Slot
+		previous := c.recordStandbyLocked(summary, holder)
+		previous.Slot, previous.nextTurnAt = &server.Slot, c.now+getAlternationDelay(timing, holder)
 		return change
 	}
 	if holder == machine || summary.Map.GetServer(server).Up {
@@ -141,12 +145,18 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	return change
 }
 
-// getAlternationDelay returns the time for which a segment must be unreadable before machine replaces a running holder.
+// getAlternationDelay returns the time that machine leaves to the holder that has replaced it, in which repair can use that holder's shares.
 func getAlternationDelay(timing *topology.Timing, machine topology.ServerID) time.Duration {
 	if machine.IsSpare() {
 		return timing.GracePeriod
 	}
 	return timing.GracePeriod / 4
+}
+
+func (c *controller) hasUnreadableSegment(group topology.GroupID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.hasUnreadableSegmentLocked(group)
 }
 
 // hasUnreadableSegmentLocked reports whether a segment that lacks a share in group has a rank below its dimension.
@@ -188,10 +198,7 @@ func (c *controller) listStandbys(summary *state.Summary) (statuses []catalog.St
 
 // listReturningSlots returns the GroupUpdate.ReturningSlots of group. No spare is excluded while a segment is unreadable.
 func (c *controller) listReturningSlots(summary *state.Summary, group topology.GroupID) (slots []uint8) {
-	c.mutex.Lock()
-	hasUnreadableSegment := c.hasUnreadableSegmentLocked(group)
-	c.mutex.Unlock()
-	if hasUnreadableSegment || len(summary.Map.FindGroup(group).Spares) == 0 {
+	if c.hasUnreadableSegment(group) || len(summary.Map.FindGroup(group).Spares) == 0 {
 		return nil
 	}
 	for _, status := range c.listStandbys(summary) {

@@ -39,12 +39,21 @@ func (s *Service) handleProbe(ctx context.Context, peer *identity.Peer, request 
 			return nil, err
 		}
 	}
+	return s.describeShares(request, isHidden), nil
+}
+
+// ProbeStore answers request for this server itself. No move may depend on the answer, which the collector does not observe.
+func (s *Service) ProbeStore(request *shareapi.ProbeRequest) *shareapi.ProbeResponse {
+	return s.describeShares(request, nil)
+}
+
+func (s *Service) describeShares(request *shareapi.ProbeRequest, isHidden map[segment.ID]bool) *shareapi.ProbeResponse {
 	return shareapi.NewProbeResponse(request, s.options.Store.GetDiskID(), func(id segment.ID, decision segment.Decision) shareapi.ShareDetails {
 		if isHidden[id] {
 			return shareapi.ShareDetails{}
 		}
 		return GetShareDetails(s.options.Store, id, decision)
-	}), nil
+	})
 }
 
 // GetShareDetails is generation.Store.Stat in the form of a probe's answer.

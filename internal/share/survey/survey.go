@@ -60,7 +60,8 @@ func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segme
 	request.AddSegment(id, shareLength)
 }
 
-// ProbeServers sends request to servers, which must have distinct share indexes, and waits at most timeout for their answers.
+// ProbeServers sends request to servers, and waits at most timeout for their answers. Of servers with one share index, only Holders
+// describes all.
 func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
 	result := &Result{
