@@ -5,6 +5,7 @@
 package throttle
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"runtime/debug"
@@ -13,6 +14,8 @@ import (
 	"strconv"
 	"time"
 )
+
+var seedOffset = flag.Uint64("seed-offset", 0, "added to every seed of the link model, to check that a bound does not depend on the seeds")
 
 var modelStart = time.Date(2027, 1, 1, 0, 0, 1, 0, time.UTC)
 
@@ -62,6 +65,7 @@ type linkModel struct {
 }
 
 func newLinkModel(seed uint64, megabitsPerSecond float64, roundTrip time.Duration, readerShare float64) *linkModel {
+	seed += *seedOffset
 	m := &linkModel{
 		bytesPerSecond: megabitsPerSecond * 1e6 / 8, roundTrip: roundTrip, readerShare: readerShare, readFraction: 1, now: modelStart,
 		hostCount: 8, readHostCount: 1, messageCount: 3, queueEnds: map[int]float64{},
