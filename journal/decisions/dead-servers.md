@@ -46,7 +46,7 @@ The map names the holder, and the transport dials it. A machine that holds no sl
 - Any standby gets its slot once that is overdue.
 - A primary also gets it from a working spare. The coordinator first counts the spare as down, if the other 14 take shares and none is being rebuilt. The leader changes the holder once a survey has found those 14 complete.
   No commit counts a spare that is down. So the write rule holds without either machine.
-- While a segment of the group is unreadable, the machines of a slot alternate.
+- A standby that stores a share that an unreadable segment needs [replaces the holder](../bugs/repair/standby-shares-are-unusable.md).
 
 A spare is never a voter or an arbiter, so [those proofs](arbiter-groups.md) keep one machine per ID. With two spares serving in each of 5 groups, the loss of a group plus 2 leaves 50 arbiters; 46 suffice.
 
@@ -78,6 +78,9 @@ On 10 groups of real processes, without the CA key, one server was killed every 
 | Placements that moved; segments of a lower dimension | 0; 0 |
 | All files had 75 shares | When the load ended, 36 s after the last death |
 | Three primaries were started again, and had their slots and shares | After 10 s |
+
+A second run, with 500 files at 20 operations/s, had a load average of 1,500 on 32 cores. The holders changed 22 to 36 s after the deaths, none of 2,942 operations failed, and all files had 75 shares
+when the load ended, 36 s after the last death. Every group kept its placements, and no segment had a lower dimension.
 
 `TestTenDeathsHealWithoutAnOperator` repeats it in virtual time, and `TestSpares` in `test/audit` audits such a history.
 

@@ -48,6 +48,17 @@ From the planner's model, with equal placements (`go test ./internal/catalog/ser
 
 On whole servers, `TestAddedGroupsTakeHalfOfTheOnlyPlacement` leaves every server of 10 groups with 20 of 40 shares.
 
+## Whole files fill groups unevenly
+
+At [full size](time-breakdown.md), 200 files left 4.6 to 12 GB on the groups. That is chance, and no bias: a file goes whole to the first placement of its key. `TestFilesFillGroupsAsEvenlyAsARandomChoice`
+places files of 50 MB to 2 GB on 40 groups with the production ranking, for 20 seeds. The groups' standard deviation is 0.99 to 1.03 times that of a random choice.
+
+| Files | 200 | 2,000 | 20,000 | 2 million, extrapolated |
+|---|---|---|---|---|
+| The fullest group over the mean | 1.46 | 1.16 | 1.05 | 1.005 |
+
+A write already avoids a group that is nearly full. Choosing the emptier of two placements would even out a small cluster too, but a reader could no longer dial a key's placement before the lookup. It was not built.
+
 ## Limits
 
 - Balance is by bytes, not by the size of the disks. A group with larger disks fills later.

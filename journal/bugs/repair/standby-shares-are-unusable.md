@@ -11,16 +11,31 @@
 
 **Fix.**
 
-- While a group reports a segment below its dimension, the machines of a slot alternate. A primary replaces the holder after a quarter of the grace period, and a spare after a whole one. No spare is excluded meanwhile.
+- While a group reports a segment below its dimension, each of its standbys searches the index for a **needed share**: one that it stores and the holder lacks, and that raises the rank of an unreadable segment
+  whose dimension the standbys together could reach. It then replaces the holder. No spare is excluded meanwhile.
+- A machine that was replaced in that way leaves the slot to the other for a quarter of the grace period, or for a whole one if it is a spare. So repair can use each machine's shares, and a lying one cannot keep the slot.
 - A commit does not count a spare that is down. The catalog refuses a return if the map has changed since the completeness check, because the spare may have been up. Refusing after any commit was rejected: under load no slot would return.
 - No key is `lost` while a standby with a share index runs.
 
 **Cost.** A late write that needs the excluded spare is refused, and written again where its source can be read twice.
 
+**The first fix** had no search: the machines of a slot alternated while any segment of the group was unreadable. A lost file kept them alternating, a spare waited a grace period, and two slots could miss the combination
+that a file needed. In virtual time, one run each:
+
+| | Alternation | Search |
+|---|---|---|
+| From the start of two primaries until a file that needs both is readable, at a grace period of 2 minutes | 33 s | 18 s |
+| The same at the default of 15 minutes, computed; for a spare | 4 minutes; 15 minutes | 30 s and the search; the same |
+| A lost file | Changes the holder | Does not |
+
+The 18 s are two reports and the time for which the group must have reported the segment, so that servers that restart together change no holder. Reading a standby's shares directly would save them, but
+every client and repair job would then have to address machines instead of share indexes.
+
 **What remains.**
 
-- The leader does not know which machine has the shares. A file that is really lost keeps them alternating until it is deleted or the standby is stopped. With a rank of exactly 54, other files can be unreadable during one machine's turn.
-- Two slots of a group alternate independently, so the combination that a file needs may not occur. An election restarts the delay.
-- A slot that is overdue changes its holder without a completeness check, also if its spare was only excluded. The alternation then recovers the file, after a delay.
+- If each machine of a slot has the last share of another file, one of those files is unreadable until the other has been repaired and the turn has ended.
+- The search reads the group's index once per grace period and change of the map, for as long as a segment is unreadable. It was not timed on a large index.
+- A slot that is overdue changes its holder without a completeness check, also if its spare was only excluded. The search then recovers the file.
 
-**Tests.** `TestStandbyPrimaryGetsItsSlotForUnreadableSegments`, `TestStandbySpareGetsTheSlotForUnreadableSegments`, `TestNoCommitDependsOnASpareAfterTheCompletenessCheck`
+**Tests.** `TestStandbyPrimaryGetsItsSlotForUnreadableSegments`, `TestStandbySpareGetsTheSlotForUnreadableSegments`, `TestFileThatNeedsTwoStandbysIsReadableWithinAQuarterOfTheGracePeriod`,
+`TestLostFileChangesNoHolder`, `TestFilesThatNeedBothMachinesOfASlotAreRepaired`, `TestNoCommitDependsOnASpareAfterTheCompletenessCheck`
