@@ -35,7 +35,8 @@ func TestFilesFillGroupsAsEvenlyAsARandomChoice(t *testing.T) {
 			require.Len(t, groupBytes, groupCount)
 			probability := float64(len(placements[0].Groups)) / groupCount
 			for _, byteCount := range groupBytes {
-				squaredDeviations += math.Pow(byteCount-probability*totalBytes, 2)
+				deviation := byteCount - probability*totalBytes
+				squaredDeviations += deviation * deviation
 				expectedSquaredDeviations += probability * (1 - probability) * squaredBytes
 			}
 			meanFullest += slices.Max(slices.Collect(maps.Values(groupBytes))) / (probability * totalBytes) / seedCount

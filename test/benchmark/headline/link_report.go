@@ -9,9 +9,9 @@ import (
 	"github.com/tinmoor/coset/internal/bench"
 )
 
-// nominalCrossingBytes is the number of bytes that cross zones per rebuilt byte of a group, if every job commits: 4 masked
-// values, and the four fifths of 7 pad bytes whose dealer is in another zone.
-const nominalCrossingBytes = 9.6
+// nominalCrossingBytes is the number of bytes that cross zones per rebuilt byte of a group, if every job commits.
+// docs/repair.md gives it for 5 groups.
+const nominalCrossingBytes = 7.2
 
 // calibrationDuration is the length of each run that measures the link bytes per read byte.
 const calibrationDuration = 3 * time.Second

@@ -31,6 +31,7 @@ type options struct {
 	rate, readShare                        float64
 	gracePeriod, healthyDuration           time.Duration
 	usesGateways, readsRanges              bool
+	setsRepairCores                        bool
 	links                                  linkOptions
 	labs                                   labOptions
 	disks                                  diskOptions
@@ -71,7 +72,7 @@ func parseOptions() (*options, error) {
 	flag.BoolVar(&o.disks.isModelled, "disks", false, "model hard disks and the delay between zones, and send S3 parts; builds its own -executable")
 	flag.StringVar(&o.disks.revision, "revision", "", "with -disks, the commit whose servers and gateways run (default: the working tree)")
 	flag.StringVar(&o.disks.writerRevision, "writer-revision", "", "with -disks, the commit whose gateways store the files of a rebuild; 790e806 writes a segment per part")
-	flag.Float64Var(&o.disks.repairCoreCount, "repair-cores", 1, "with -disks, repair_cpu_share: each server stands for a machine; 0 selects the default of a shared host")
+	flag.Float64Var(&o.disks.repairCoreCount, "repair-cores", 1, "repair_cpu_share; 0 selects the limit of a shared host, which is the default without -disks")
 	flag.Float64Var(&o.disks.slowdown, "slowdown", 1, "with -disks, the factor by which an idle scenario slows disks and links before its loss, so that the cores are no limit")
 	flag.Float64Var(&o.disks.parameters.SeeksPerSecond, "disk-seeks", 150, "seeks per second of each disk")
 	diskRate, cacheSize := config.ByteSize(200e6), config.ByteSize(0)
@@ -84,6 +85,8 @@ func parseOptions() (*options, error) {
 	known := strings.Join(append(slices.Sorted(maps.Keys(scenarios)), labScenario), ", ") + "; with -disks also " + strings.Join(slices.Sorted(maps.Keys(diskJobs)), ", ")
 	names := flag.String("scenarios", "zipf", "comma-separated list of "+known)
 	flag.Parse()
+	o.setsRepairCores = o.disks.isModelled
+	flag.Visit(func(set *flag.Flag) { o.setsRepairCores = o.setsRepairCores || set.Name == "repair-cores" })
 	o.dataset.MinSize, o.dataset.MaxSize, o.scenarioNames = int64(minSize), int64(maxSize), strings.Split(*names, ",")
 	if o.links.isLimited() {
 		o.usesGateways, o.readsRanges, o.rate = true, true, o.links.getReadRate()

@@ -98,14 +98,22 @@ func findWorstReadP99(result *bench.Result, start, end time.Duration) (worst flo
 	return worst
 }
 
-func (r *report) formatSummary() string {
-	rebuiltBytes, serverSeconds := float64(r.RebuiltBytes), float64(r.ServerCount)*r.Healthy.Seconds
-	summary := fmt.Sprintf("%s on %d servers:\n  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB, and %.0f per GB in other zones; %d crashes, %d of processing nodes\n"+
-		"  per rebuilt byte %.1f bytes, %.1f across groups; busiest of %d helpers %.2f times the mean\n"+
-		"  healthy, per server: %.2f ms of CPU and %.0f bytes written per second; the largest server reached %.0f MB",
-		r.Scenario, r.ServerCount, rebuiltBytes/1e6, r.RebuildSeconds, r.WindowSeconds, r.ConfirmationSeconds, r.RepairCPUSeconds,
+func (r *report) formatRebuildSummary() string {
+	if r.RebuiltBytes == 0 {
+		return fmt.Sprintf("  rebuilt nothing in a window of %.1f s", r.WindowSeconds)
+	}
+	rebuiltBytes := float64(r.RebuiltBytes)
+	return fmt.Sprintf("  rebuilt %.1f MB in %.1f s (window %.1f s, confirmed in %.1f s), %.0f CPU-s, %.0f per GB, and %.0f per GB in other zones; %d crashes, %d of processing nodes\n"+
+		"  per rebuilt byte %.1f bytes, %.1f across groups; busiest of %d helpers %.2f times the mean",
+		rebuiltBytes/1e6, r.RebuildSeconds, r.WindowSeconds, r.ConfirmationSeconds, r.RepairCPUSeconds,
 		r.RepairCPUSeconds/rebuiltBytes*1e9, r.CheckCPUSeconds/rebuiltBytes*1e9, r.CrashCount, r.ProcessorCrashCount,
-		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio,
+		float64(r.Window.RepairBytes)/rebuiltBytes, float64(r.Window.CrossGroupBytes)/rebuiltBytes, r.Window.HelperCount, r.Window.BusiestHelperRatio)
+}
+
+func (r *report) formatSummary() string {
+	serverSeconds := float64(r.ServerCount) * r.Healthy.Seconds
+	summary := fmt.Sprintf("%s on %d servers:\n%s\n  healthy, per server: %.2f ms of CPU and %.0f bytes written per second; the largest server reached %.0f MB",
+		r.Scenario, r.ServerCount, r.formatRebuildSummary(),
 		r.Healthy.CPUSeconds/serverSeconds*float64(time.Second/time.Millisecond), float64(r.Healthy.WrittenBytes)/serverSeconds, float64(r.PeakResidentBytes)/1e6)
 	if r.Links != nil {
 		summary += r.Links.formatSummary()

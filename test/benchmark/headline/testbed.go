@@ -106,9 +106,13 @@ func (t *testbed) startCluster(ctx context.Context) error {
 	}
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(directory, "cluster"), Executable: t.executable, GroupCount: t.groupCount, BasePort: t.basePort, Timing: defaults.Timing,
+		ServerSettings: map[string]any{},
 	}
 	if t.links.hasPriorityQueue {
-		clusterOptions.ServerSettings = map[string]any{"repair_dscp": repairDSCP}
+		clusterOptions.ServerSettings["repair_dscp"] = repairDSCP
+	}
+	if t.setsRepairCores {
+		clusterOptions.ServerSettings["repair_cpu_share"] = t.disks.repairCoreCount
 	}
 	if t.links.isLimited() {
 		t.network = &network{linkOptions: t.links}
@@ -145,7 +149,6 @@ func (t *testbed) provisionCluster(ctx context.Context, options devcluster.Optio
 		t.cluster, err = devcluster.Provision(options)
 		return err
 	}
-	options.ServerSettings = map[string]any{"repair_cpu_share": t.disks.repairCoreCount}
 	if t.cluster, err = t.disks.build.Provision(ctx, options); err != nil {
 		return err
 	}
