@@ -16,7 +16,7 @@ have rank 54. The fetch took the rest in the order of their indexes, which began
 - While there is no spare rank, the start of a range also asks the late ones.
 - The replacement for a failed share brings spare shares again. If only unhealthy servers or those of a failed group are left, all are asked at once. Neither applies under overload.
 
-They were measured only together, one run each, with readers at 30% of 300 Mbit/s and a healthy p99 of 70 ms:
+Together, one run each, with readers at 30% of 300 Mbit/s and a healthy p99 of 70 ms:
 
 | p99 | Before | After |
 |---|---|---|
@@ -24,7 +24,24 @@ They were measured only together, one run each, with readers at 30% of 300 Mbit/
 | Then, with repair paused | 480 ms | 80 ms |
 | During the rebuild, behind a priority queue | 462 ms | 81 ms |
 
-The last rule first covered only servers that had refused. A trace of the first seconds showed a client that took a whole healthy group for slow, and again asked one server at a time. The wider rule has a test, but no measurement.
+The last rule first covered only servers that had refused. A trace of the first seconds showed a client that took a whole healthy group for slow, and again asked one server at a time. The runs below include the wider rule.
+
+## Each change by itself
+
+The limit is the healthy p99, plus the time of the 15 further shares on the lost zone's link: about 1.15 times healthy. In the first seconds a read needs one more round trip, which is 1.3 times.
+
+Each cell has two runs of `go run ./test/benchmark/virtual -run Links -files 3 -phase-duration 8s`, with `-read-seed` 1 and 2. The healthy p99 was 69 to 71 and 64 to 66 ms. Temporary switches turned the changes off.
+
+| Code | p99 of the first 3 s, ms | Then, with repair paused, over healthy |
+|---|---|---|
+| 790e806 | 336; 477 | 7.15; 7.66 |
+| Today's, without the three | 289; 458 | 7.15; 7.39 |
+| Only the order: late servers before those that refused | 169; 171 | 1.09; 1.01 |
+| Only the late servers as spares | 174; 181 | 1.92; 1.61 |
+| Only the replacement with spares, or all at once | 111; 138 | 1.52; 1.18 |
+| **All three (kept)** | 171; 124 | 1.14; 1.02 |
+
+The order removes the lasting cost, and the replacement most of the first seconds'. The second change adds nothing that these runs can show beside the others. The first seconds have only 550 reads, so their p99 is the sixth slowest.
 
 ## Left
 

@@ -55,7 +55,7 @@ A range's median is below the computed limit because the voters and some shares 
 so the kernel killed about 25 servers, far more than any promise covers. The first died after the single rebuild. The next run needs 2 GB per server beside the files.
 
 **Whole files fill groups unevenly.** With one placement per file and 200 files, the groups held 4.6 to 12 GB, and 8 of them reached their reserve. That started moves, which ran beside the later phases. With parts on
-placements of their own, none had filled. At 2 million files the spread vanishes, but a small cluster sees it.
+placements of their own, none had filled. At 2 million files the spread [vanishes](room-for-moves.md#whole-files-fill-groups-unevenly), but a small cluster sees it.
 
 ### What stood in the way then
 

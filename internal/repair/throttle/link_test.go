@@ -18,6 +18,8 @@ const (
 	wideRoundTrip = 20 * time.Millisecond
 	// A quantile or a mean covers the runs of seedCount seeds together. Every other bound holds for each of them.
 	seedCount uint64 = 10
+	// marginalSeedCount replaces it where the expected value is so close to its bound that seedCount seeds would pass by chance.
+	marginalSeedCount uint64 = 100
 )
 
 // newBusyModel returns a model in which senderCount zones have shared the link for 5 seconds.
@@ -34,7 +36,7 @@ func (m *linkModel) startSenders(senderCount int) *linkModel {
 }
 
 // measureReads returns the read p99 with senderCount zones over that without repair, and the mean utilization.
-func measureReads(newModel func(seed uint64) *linkModel, senderCount int, duration time.Duration) (p99Ratio, utilization float64) {
+func measureReads(newModel func(seed uint64) *linkModel, seedCount uint64, senderCount int, duration time.Duration) (p99Ratio, utilization float64) {
 	var healthy, repairing []time.Duration
 	for seed := range seedCount {
 		result := newModel(seed).startSenders(senderCount).runFor(duration)
@@ -56,7 +58,11 @@ func TestRepairTakesWhatReadersLeave(t *testing.T) {
 		for _, readerShare := range []float64{0.1, 0.3} {
 			for _, senderCount := range []int{1, 4} {
 				t.Run(fmt.Sprintf("rate=%v/readers=%v/zones=%d", rate, readerShare, senderCount), func(t *testing.T) {
-					p99Ratio, utilization := measureReads(func(seed uint64) *linkModel { return newLinkModel(seed, rate, wideRoundTrip, readerShare) }, senderCount, duration)
+					runCount := seedCount
+					if rate == 300 && readerShare == 0.3 && senderCount == 4 {
+						runCount = marginalSeedCount
+					}
+					p99Ratio, utilization := measureReads(func(seed uint64) *linkModel { return newLinkModel(seed, rate, wideRoundTrip, readerShare) }, runCount, senderCount, duration)
 					t.Logf("p99 ratio %.2f, utilization %.2f", p99Ratio, utilization)
 					require.Less(t, p99Ratio, 1.3)
 					require.Greater(t, utilization, 0.7)
@@ -78,12 +84,15 @@ func TestKnownBugSomeRunsDelayReadsBeyondTheBound(t *testing.T) {
 }
 
 func TestRepairSeesTheLongestQueueOfAFairLink(t *testing.T) {
-	for hostCount, readHostCount := range map[int]int{8: 1, 30: 13} {
+	for hostCount, test := range map[int]struct {
+		readHostCount int
+		seedCount     uint64
+	}{8: {1, marginalSeedCount}, 30: {13, seedCount}} {
 		p99Ratio, utilization := measureReads(func(seed uint64) *linkModel {
 			model := newLinkModel(seed, 300, wideRoundTrip, 0.1)
-			model.isFair, model.hostCount, model.readHostCount, model.readFraction = true, hostCount, readHostCount, 1.0/3
+			model.isFair, model.hostCount, model.readHostCount, model.readFraction = true, hostCount, test.readHostCount, 1.0/3
 			return model
-		}, 1, 20*time.Second)
+		}, test.seedCount, 1, 20*time.Second)
 		t.Logf("%d hosts: p99 ratio %.2f, utilization %.2f", hostCount, p99Ratio, utilization)
 		// Probes from all hosts give 2.5 and more.
 		require.Less(t, p99Ratio, 1.5, "%d hosts", hostCount)
@@ -108,6 +117,17 @@ func TestRepairFillsAnIdleLink(t *testing.T) {
 			}
 		}
 	}
+}
+
+// In about one run in eight, late probes end the start, and the window then grows only by rounds.
+func TestKnownBugSomeRunsFillALongFastLinkSlowly(t *testing.T) {
+	knownbug.ExpectFailure(t, func(t assert.TestingT) {
+		for seed := range marginalSeedCount {
+			if !assert.Greater(t, newBusyModel(seed, 40_000, 100*time.Millisecond, 0, 1).runFor(20*time.Second).utilization, 0.95, "seed %d", seed) {
+				return
+			}
+		}
+	})
 }
 
 func TestRepairFillsAFastLinkWithinASecond(t *testing.T) {
