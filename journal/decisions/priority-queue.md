@@ -45,8 +45,8 @@ The same benchmark, with today's model of the network, also runs on 790e806. Eac
 | Code | Queue | MB/s | p99: healthy; paused; in the rebuild | What the row adds |
 |---|---|---|---|---|
 | 790e806 | Plain | 4.5 | 74; 477; 517 ms | |
-| 790e806 with `repair_dscp` | Priority | OLDPRIO | The priority queue alone |
-| Lanes, the new start and [degraded reads](degraded-reads.md) (145 MB) | Plain | 6.0 | 70; 80; 94 ms | A third more rate, for 7.2 crossing bytes in place of 9.6. The p99 is that of the changed reads |
+| 790e806 with `repair_dscp` | Priority | 4.3 | 71; 473; 288 ms | The priority queue alone: no rate, and the reads' own retries remain |
+| Lanes, the new start and [degraded reads](degraded-reads.md) (145 MB) | Plain | 6.0 | 70; 80; 94 ms | A third more rate, for 7.2 crossing bytes in place of 10.1. The p99 is that of the changed reads |
 | That, with the usual target (87 MB) | Priority | 5.1 | 70; 80; 81 ms | The priority queue: the p99 of paused repair, and no rate |
 | That, with a target of one round trip | Priority | 9.8 | 70; 80; 80 ms | The longer target: twice the rate |
 
@@ -58,11 +58,13 @@ ratios add 20 ms to both p99s. Each row is one run, and no read failed.
 | Host | Queue | MB/s | p99: healthy; from the loss | Ratio; in the worst 20 s |
 |---|---|---|---|---|
 | Quiet, at 139516f7 | Priority | 11.1 | 40; 49 ms | 1.15; 1.22 |
+| | Priority, with repair paused | | 41; 46 ms | 1.08 |
 | | Plain | 8.3 | 40; 55 ms | 1.26; 1.36 |
-| Load average 150 to 700 | Priority | 6.5 | 0.5; 2.2 s | |
+| Quiet, at 790e806 | Plain | 6.7 | 39; 86 ms | 1.79 |
+| Load average rising from 150 to 1,300 | Priority | 6.5 | 0.5; 2.2 s | |
 | Load average 1,400 | Plain | Not done after 4 minutes; 1.0 with the controller of 819744ae | 0.8; 4.2 s | |
 
-The target of 1.5 times healthy holds on both queues, and 12 MB/s is missed by 8%. On a plain queue, a host without free cores all but stops repair. The likely cause is that its delays pass for the link's queue.
+The target of 1.5 times healthy holds on both queues, and that of 1.1 times paused repair holds with 1.06. The rate misses 12 MB/s by 8%, and is 71% of the roofline. On a plain queue, a host without free cores all but stops repair. The likely cause is that its delays pass for the link's queue.
 
 ## 600 servers with small files
 
@@ -71,11 +73,11 @@ the detection to the 15th second. The rebuild cost 140 at 790e806. So both targe
 
 | Design | From the loss | Read p99 over healthy |
 |---|---|---|
-| A fixed eighth of the cores, at 790e806; 3 runs | 26 to 28 s | 1.35 to 1.62 |
+| A fixed eighth of the cores, at 790e806; one run | 30.8 s | 1.40: from 5.8 to 8.2 ms. Three earlier runs gave 26 to 28 s, and 1.35 to 1.62 |
 | **[The idle cores](#cores) (kept)**, at 139516f7; one run | 13.5 s | 3.04: from 6.7 to 20.4 ms. Writes: from 11 to 94 ms |
 | Cores without a limit, as on separate machines: virtual time, 20 ms between zones, 4,000 files; one run | 14.8 s | 1.05: from 45 to 47 ms |
 
-So the time is met, and the ratio is missed, and worse than at 790e806, for half as long. It is a cost of servers that share a host. `-repair-cores 0.0067` gives the fixed eighth.
+So the time is met, and the ratio is missed, and worse than at 790e806, for under half as long. It is a cost of servers that share a host. `-repair-cores 0.0067` gives the fixed eighth.
 The last row is `go run ./test/benchmark/virtual -run FleetLoss -groups 40 -objects 4000 -clients 1`. Its healthy period of 5 s follows only 5 s of warm-up. With 10 groups and 66 operations/s it gave 12.7 s, and 22 to 47 ms:
 there a healthy read takes one round trip, so a second one in 1% of the reads doubles the p99.
 
