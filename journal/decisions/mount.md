@@ -69,7 +69,7 @@ On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a
 ## The sequential rate
 
 **Roofline.** With direct I/O a program has one request in flight, so each costs, in series, two wake-ups, a copy into the reply and the kernel's copy into
-the program. That was 49 to 62 µs for 128 KiB, so one reader cannot exceed 2.1 to 2.7 GB/s; with 32 KiB, which htslib uses, 1.1 to 1.4 GB/s. `coset get` to
+the program. On busy cores that was 49 to 62 µs for 128 KiB, so one reader cannot exceed 2.1 to 2.7 GB/s; with 32 KiB, which htslib uses, 1.1 to 1.4 GB/s. `coset get` to
 `/dev/null` makes neither copy. The FUSE loop is 12% of the mount's CPU time; the rest is TLS and decoding, as in `coset get`.
 
 Commit 443f2310 has the designs. Two runs each on 500 MB, at a load average of 1,300, so the table has CPU times and the median request, not rates:
@@ -83,7 +83,17 @@ Commit 443f2310 has the designs. Two runs each on 500 MB, at a load average of 1
 
 Saving the copy was a wrong guess. Probably the kernel, which copies page by page, is slower on cold memory than `memmove` is. Requests of 1 MiB cost as much per byte.
 The small first read-ahead was another: in virtual time, an open-ended read of 300 MB reaches 93%, 97% and 101% of a whole-file read's rate, on links of
-25, 10 and 1 Gbit/s with one-way delays of 0.25, 1 and 10 ms. So behind a lab's link the mount is as fast as `coset get`.
+25, 10 and 1 Gbit/s with one-way delays of 0.25, 1 and 10 ms.
+
+**On an idle virtual machine with 32 cores, the target of 80% is missed by far.** The suite `mount-reads-tmpfs`, in MB/s, as medians of three:
+
+| Design | `cat`, in two rows of the suite | Reads of 32 KiB | `cp` to tmpfs | `coset get`: discarded; to tmpfs |
+|---|---|---|---|---|
+| **Copy into the reply** | 241, 309 | 196 | 185 | 2,933; 1,355 |
+| Without that copy | 309, 332 | 146 | 250 | 2,659; 1,246 |
+| The same, with full read-ahead | 315, 331 | 100 | 210 | |
+
+That is 11% and 14% of `coset get`, and no faster than under load. A request takes about 170 µs for 32 KiB and 420 µs for 128 KiB, seven times the roofline.
 
 ## What remains
 
