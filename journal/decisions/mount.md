@@ -93,10 +93,33 @@ The small first read-ahead was another: in virtual time, an open-ended read of 3
 | Without that copy | 309, 332 | 146 | 250 | 2,659; 1,246 |
 | The same, with full read-ahead | 315, 331 | 100 | 210 | |
 
-That is 11% and 14% of `coset get`, and no faster than under load. A request takes about 170 µs for 32 KiB and 420 µs for 128 KiB, seven times the roofline.
+That is 11% and 14% of `coset get`, and no faster than under load. Commit d5ae0bdf splits the time, on the same kind of machine. One run on 500 MB,
+which `coset get` reads in 0.18 and 0.26 s:
+
+| Request | Total, s | Median request, µs | In the handler, s | Of that, waiting for servers, s | Total with full read-ahead, s | The same through the page cache, s |
+|---|---|---|---|---|---|---|
+| 32 KiB | 1.41 | 64 | 0.11 | 0.03 | 1.27 | 1.79 |
+| 128 KiB | 0.90 | 146 | 0.14 | 0.07 | 0.91 | 1.02 |
+| 1 MiB | 0.69 | 1,027 | 0.13 | 0.03 | 0.69 | 0.96 |
+
+So the fetches keep up, and over 80% of the time is outside the handler: about 35 µs per request and 1 ms per MiB, in the kernel and the FUSE library. That is twice or three times
+the cost on busy cores, and bounds one direct reader at about 0.9 GB/s there. Why the suite's rates are half of this run's is not explained.
+
+- An `st_blksize` of 1 MiB would gain `cat` 30% on loopback. It is not set, because Python would fetch 1 MiB for each small random read, and behind a lab's link nothing is gained.
+- Reaching 80% needs the kernel's copies to run in parallel, ahead of the reader. The page cache's read-ahead of 128 KiB is too short for that, and only root can raise it. Pushing pages with
+  `FUSE_NOTIFY_STORE` from several threads could do it. It is not built, and its pages would be outside the memory limit and outlast a revoked grant.
+
+Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300, as medians of three with their ranges:
+
+| Work | `coset mount` | `rclone mount` | Advantage; the target is 2 |
+|---|---|---|---|
+| `cat`, MB/s | 292 (287 to 422) | 178 (126 to 202) | 1.64 |
+| Reads of 32 KiB, MB/s | 247 (235 to 288) | 168 (154 to 171) | 1.47 |
+| `samtools view` of 1,000 bases, ms | 61 (57 to 71) | 118 (114 to 139) | 1.93 |
 
 ## What remains
 
+- The sequential rate, and the comparison with `rclone mount` on an idle machine.
 - `ls -l` makes lookups for each file. A listing is held in memory, and refused above 1,000,000 entries.
 - Modes and times are ignored, and the sealed ones are not shown, so `rsync -a` copies every file again. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
