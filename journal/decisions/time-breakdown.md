@@ -90,7 +90,7 @@ not give 2,660 operations/s.
 
 **Transfers were slower than in the previous run**, which had less stolen time. The two were not alternated, so the code of both was compared in virtual time.
 
-`go run ./test/benchmark/virtual -run TestTransfer -transfers 2`, in MB/s: two files at a time through a gateway's client, 10 Gbit/s and 20 ms between zones. With `-stolen-time 50ms`, each server of one group
+`go run ./test/benchmark/virtual -run TestTransfer -transfers 2`, in MB/s: two files at a time through a gateway's client, 10 Gbit/s and 20 ms between zones. With `-group-pause 50ms`, each server of one group
 pauses for half of every 100 ms. A cell is one run unless it has a range. The later code is that before [the sync groups](sync-groups.md), and has the admission limiter, the new readahead and the servers' memory budget.
 
 | Work | 9c0ccf9 | Later | With stolen time: 9c0ccf9 | Later |

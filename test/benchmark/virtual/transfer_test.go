@@ -28,7 +28,7 @@ var (
 	fileBytes     = flag.Int("file-bytes", 500e6, "size of the files of TestTransfer")
 	linkMegabits  = flag.Int64("link-rate", 10_000, "Mbit/s of the client's link in TestTransfer")
 	transferCount = flag.Int("transfers", 1, "files that TestTransfer moves at a time")
-	stolenTime    = flag.Duration("stolen-time", 0, "pause of each server of one group in every 100 ms of TestTransfer")
+	stolenTime    = flag.Duration("group-pause", 0, "pause of each server of one group in every 100 ms of TestTransfer")
 )
 
 // The defaults of the AWS CLI.
