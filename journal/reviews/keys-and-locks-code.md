@@ -10,7 +10,7 @@ It ran single tests, and no cluster of its own.
 | 1 | **The root key certified a public key that a limited key had chosen.** After `update-ca`, `set-grants --inventory` gave it any other bucket, and `renew NAME` made it outlast the key's removal | Both need the lab's signing request, or `--trust-limited-keys` |
 | 2 | **A successor renewed the labs of a removed key.** Its directory starts with their records, so `renew --all` let a thief back in | The same guard |
 | 3 | **`set-passphrase` without a terminal kept the generated passphrase**, and reported success | It refuses |
-| 4 | **[A backup from an abandoned history erased a locked version](../bugs/restore/abandoned-backup-erases-locked-version.md)** | Fixed for a deleted version, an aborted upload, and a second completion with the same parts |
+| 4 | **[A backup from an abandoned history erased a locked version](../bugs/restore/abandoned-backup-erases-locked-version.md)** | Fixed for a deleted version, an aborted upload, and a second completion with the same parts. Any other such backup is refused, and erases nothing |
 
 ## No fault found
 
@@ -26,8 +26,6 @@ It ran single tests, and no cluster of its own.
 
 ## Open
 
-- A backup from an abandoned history still loses a locked version that it has purged or begun to erase. By reading, the same holds if it has replaced one of the version's parts, or completed its upload with other parts.
-  Those sources are then unregistered under a live version, and a later command that requires them would stop the state machine. The general remedy is to refuse such a backup, which needs the lock log to record restores.
 - The keepers change with the groups. A catalog that is lost before new keepers have copied the log depends on the old ones answering within 200 ms of the quorum.
 - A gateway acknowledges the repetition of a locked write to a write-once key by a lookup, without waiting for the keepers.
 - A limited key can list any public key among a lab's revoked ones, and the root key then refuses signing requests with it. It can also set the previous grants that the audit log shows for a lab's first certificate.

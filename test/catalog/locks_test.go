@@ -91,6 +91,47 @@ func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
 	})
 }
 
+// The later backup has completed an upload with one part. The first restored catalog completes it with both, and locks it.
+func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores 75 servers three times")
+	}
+	runWithFixture(t, 5, topology.Timing{GracePeriod: time.Hour, Retention: time.Minute}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		upload, err := f.client.CreateUpload(f.Context(), bucket, "key", nil)
+		require.NoError(t, err)
+		var parts []coset.PartInfo
+		for number := range 2 {
+			// A new client appends to an extent of its own.
+			contents := makeContents()
+			part, err := clienttest.Open(t, f.Cluster, coset.Options{}).PutPart(f.Context(), upload, number+1, bytes.NewReader(contents), coset.PartOptions{})
+			require.NoError(t, err)
+			parts, f.contents["key"] = append(parts, part), append(f.contents["key"], contents...)
+		}
+		earlierFile := f.writeBackup()
+		_, err = f.client.CompleteUpload(f.Context(), upload, parts[:1], coset.CompleteOptions{})
+		require.NoError(t, err)
+		laterFile := f.writeBackup()
+
+		f.restoreBackup(earlierFile)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		_, err = f.client.CompleteUpload(f.Context(), upload, parts, coset.CompleteOptions{})
+		require.NoError(t, err)
+		f.lockKeys("key")
+
+		f.restoreBackup(laterFile)
+		time.Sleep(70 * time.Second) // The retention of the dropped part ends.
+		for _, command := range []string{"accept-lost-commits", "release-lost-shares"} {
+			require.Contains(t, f.runCommand(base.ExitUsage, "admin", command, "--confirm"), `of "key" in bucket`)
+		}
+
+		f.restoreBackup(earlierFile)
+		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+		f.requireContents()
+		f.requireLocked(bucket, "key")
+	})
+}
+
 func TestLockIsAcknowledgedOnlyWithEnoughCopies(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
 		f.runCommand(0, "bucket", "versioning", bucket, "on")

@@ -58,6 +58,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if s.controller.Load() == nil {
 		return nil, errNotServing
 	}
+	if err := s.locks.CheckBackup(); err != nil && (mutation.AcceptLostCommits != nil || mutation.ReleaseLostShares != nil) {
+		return nil, err
+	}
 	if err := s.grants.VerifyMutation(s.getMap(), peer, mutation); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,10 @@ func (t *execution) advanceClock(elapsed time.Duration) {
 		t.startEpoch()
 	}
 	t.AdvanceRenewal()
-	budget := t.runDueTasks(tickBudget)
+	budget := tickBudget
+	if !t.NeedsLockSurvey(&t.Cluster.Map) {
+		budget = t.runDueTasks(budget)
+	}
 	budget = t.AdvanceMoves(budget)
 	budget = t.ExpireTombstones(budget)
 	t.Result.HasBacklog = budget <= 0

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"flag"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +20,8 @@ import (
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
+var lockSeedCount = flag.Int("lock-seeds", 10, "the number of seeds of TestEveryRestoreKeepsTheLockedVersionsOrIsRefused")
+
 // copiedLockLog is a keeper's copy, by sequence.
 type copiedLockLog map[uint64][]byte
 
@@ -29,6 +33,11 @@ func (h *harness) copyLockLog(copied copiedLockLog) {
 
 // mergeLocks ends the survey of a restored state with the entries of copied that it lacks.
 func (h *harness) mergeLocks(copied copiedLockLog) {
+	h.Helper()
+	require.NoError(h, h.tryMergeLocks(copied))
+}
+
+func (h *harness) tryMergeLocks(copied copiedLockLog) error {
 	after := h.GetLockLogState().MergedSequence
 	survey := &commands.LockSurvey{LogRange: objectlock.LogRange{After: after, Through: after}, RestoreEpoch: h.getMap().RestoreEpoch, IsComplete: true}
 	for _, sequence := range slices.Sorted(maps.Keys(copied)) {
@@ -39,7 +48,7 @@ func (h *harness) mergeLocks(copied copiedLockLog) {
 		}
 	}
 	survey.SkippedSequence = survey.Through + 1
-	h.applyCommand(&commands.Command{MergeLocks: survey})
+	return h.applyCommand(&commands.Command{MergeLocks: survey}).GetError()
 }
 
 // restoreLog replaces the state by that after the commands of backup, and starts its restore.
@@ -131,6 +140,12 @@ func TestRestoredVersionTakesItsSourcesFromTheUnfinishedUpload(t *testing.T) {
 
 // restoreAbandonedBackup runs change, restores the state from before it, runs lock, and restores the state from after change.
 func (h *harness) restoreAbandonedBackup(change, lock func()) {
+	h.mergeLocks(h.startAbandonedBackup(change, lock))
+	h.releaseLostShares()
+}
+
+// startAbandonedBackup is restoreAbandonedBackup up to the last survey. It returns the keepers' log.
+func (h *harness) startAbandonedBackup(change, lock func()) copiedLockLog {
 	earlierBackup, copied := h.log, copiedLockLog{}
 	change()
 	laterBackup := h.log
@@ -140,8 +155,7 @@ func (h *harness) restoreAbandonedBackup(change, lock func()) {
 	lock()
 	h.copyLockLog(copied)
 	h.restoreLog(laterBackup)
-	h.mergeLocks(copied)
-	h.releaseLostShares()
+	return copied
 }
 
 // requireLockedVersion checks that the version of key keeps its segments for period, and that a purge then leaves none.
@@ -194,4 +208,151 @@ func TestRestoreKeepsALockedVersionWhoseUploadTheBackupHasEnded(t *testing.T) {
 		}
 		h.requireLockedVersion("key", lockedID, 9*lockTestDay)
 	}
+}
+
+// requireNoErasure checks that, however much time passes, the state tells no server to erase a share of record.
+func (h *harness) requireNoErasure(record *schema.LockRecord) {
+	group := h.getMap().Groups[0].ID
+	cursor := h.GetDeadLogCursor(group)
+	h.advanceClock(testUploadExpiry + testRetention)
+	h.advanceClock(testRetention)
+	require.Equal(h, cursor, h.GetDeadLogCursor(group))
+	for _, logged := range record.Segments {
+		share := catalog.ShareReference{ID: logged.Record.Descriptor.ComputeID(), UploadEpoch: logged.Record.Descriptor.UploadEpoch}
+		statement := h.ClassifyShares(&catalog.ClassifyRequest{Group: group, Shares: []catalog.ShareReference{share}})[0]
+		require.Contains(h, []catalog.ShareState{catalog.ShareLive, catalog.ShareUnknown}, statement.State)
+	}
+}
+
+func (h *harness) getLastLockRecord(copied copiedLockLog) *schema.LockRecord {
+	record := new(schema.LockRecord)
+	require.NoError(h, codec.Unmarshal(copied[slices.Max(slices.Collect(maps.Keys(copied)))], record))
+	return record
+}
+
+// The servers of the abandoned history had not yet received its statements.
+func TestRestoreErasesNothingBeforeTheLockSurvey(t *testing.T) {
+	for _, elapsed := range []time.Duration{0, testRetention} {
+		h := newLockHarness(t)
+		h.commitKind("key", 2)
+		id := catalog.GetTag(h.FindObject(testBucket, "key").Head)
+		for range 2 * epochsPerWindow {
+			h.advanceClock(testUploadExpiry)
+		}
+		copied := h.startAbandonedBackup(func() {
+			h.requireCode(errcode.OK, makeVersionDelete("key", id))
+			h.advanceClock(elapsed)
+		}, func() { h.lockKey("key", 9*lockTestDay) })
+		h.requireNoErasure(h.getLastLockRecord(copied))
+		h.mergeLocks(copied)
+		h.releaseLostShares()
+		h.requireLockedVersion("key", id, 9*lockTestDay)
+	}
+}
+
+func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
+	for _, change := range []string{"purge", "partial erasure", "replaced part", "other parts", "purged upload", "purged original"} {
+		t.Run(change, func(t *testing.T) {
+			h := newLockHarness(t)
+			upload, parts := h.createUpload("key"), []catalog.PartReference(nil)
+			registerPart := func(number int) catalog.PartReference {
+				part := h.newSegment(10)
+				h.requireCode(errcode.OK, makeRegisterPart(upload, number, &part))
+				return makePartReference(part.Record)
+			}
+			completeUpload := func(parts []catalog.PartReference) {
+				h.requireCode(errcode.OK, catalog.Mutation{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: parts}})
+			}
+			lockedKey, isCompleted := "key", true
+			switch change {
+			case "purge", "purged original":
+				h.commitKind("key", 0)
+			case "partial erasure":
+				h.commitKind("key", 3)
+			default:
+				parts, isCompleted = append(parts, registerPart(1), registerPart(2)), false
+			}
+			commonBackup := h.log
+			copied := h.startAbandonedBackup(func() {
+				switch change {
+				case "partial erasure":
+					h.requireCode(errcode.OK, makeVersionDelete("key", catalog.GetTag(h.FindObject(testBucket, "key").Head)))
+					h.applyCommand(&commands.Command{Tick: new(testRetention)})
+				case "replaced part":
+					registerPart(1)
+				case "other parts":
+					completeUpload(parts[:1])
+				default:
+					h.requireCode(errcode.OK, makePurge("key", false))
+				}
+			}, func() {
+				if !isCompleted {
+					completeUpload(parts)
+				} else if change == "purged original" {
+					h.requireCode(errcode.OK, h.makeCopy("key", "copy", false))
+					lockedKey = "copy"
+				}
+				h.lockKey(lockedKey, 9*lockTestDay)
+			})
+			record := h.getLastLockRecord(copied)
+			require.ErrorContains(t, h.tryMergeLocks(copied), fmt.Sprintf("%x of %q", catalog.GetTag(record.Object.Head), lockedKey))
+			h.requireNoErasure(record)
+			h.requireCode(errcode.Unavailable, catalog.Mutation{ReleaseLostShares: new(catalog.Empty)})
+
+			h.restoreLog(commonBackup)
+			h.mergeLocks(copied)
+			h.releaseLostShares()
+			h.advanceTimes(testUploadExpiry)
+			h.advanceTimes(testRetention)
+			require.NotNil(t, h.findVersionRecord(lockedKey, catalog.GetTag(record.Object.Head)))
+			for _, logged := range record.Segments {
+				require.NotNil(t, h.FindSegment(logged.Record.Descriptor.ComputeID()))
+			}
+		})
+	}
+}
+
+func TestPurgeOfAVersionWhoseHoldWasReleasedIsNoConflict(t *testing.T) {
+	h := newLockHarness(t)
+	h.commitKey("key", 1)
+	copied := copiedLockLog{}
+	maps.Copy(copied, h.startAbandonedBackup(func() { h.requireCode(errcode.OK, makePurge("key", false)) }, func() {
+		h.setLegalHold("key", nil, true)
+		h.copyLockLog(copied)
+		h.setLegalHold("key", nil, false)
+	}))
+	h.mergeLocks(copied)
+	require.Nil(t, h.FindObject(testBucket, "key"))
+}
+
+// Without a default retention, many versions are deleted or purged in one history and locked in another.
+func TestEveryRestoreKeepsTheLockedVersionsOrIsRefused(t *testing.T) {
+	refusalCount := 0
+	for seed := range uint64(*lockSeedCount) {
+		m := &lockModel{newLockHarness(t), rand.New(rand.NewPCG(seed, 2)), map[catalog.Tag]*lockedVersion{}}
+		copied := copiedLockLog{}
+		var backups [][][]byte
+		for range 8 {
+			firstIndex := len(m.log)
+			for range 15 {
+				m.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: new(objectlock.DefaultRetention)})
+				m.runStep()
+				m.copyLockLog(copied)
+			}
+			ancestor := m.log[:firstIndex+m.random.IntN(len(m.log)-firstIndex)]
+			backups = append(backups, ancestor, m.log)
+			if m.restoreLog(backups[m.random.IntN(len(backups))]); m.tryMergeLocks(copied) != nil {
+				refusalCount++
+				m.restoreLog(ancestor)
+				m.mergeLocks(copied)
+			}
+			m.copyLockLog(copied)
+			m.releaseLostShares()
+			m.advanceTimes(testRetention)
+			m.requireLockedVersions()
+		}
+		m.requireCompletePurge()
+		require.NoError(t, m.Err)
+	}
+	require.NotZero(t, refusalCount)
 }

@@ -49,6 +49,8 @@ type Leader struct {
 	clockSample atomic.Pointer[clockSample]
 	// replication is set while this server leads a catalog that needs no survey.
 	replication atomic.Pointer[replication]
+	// conflict is set while this server leads a catalog whose survey cannot end.
+	conflict atomic.Pointer[error]
 }
 
 // NewLeader registers the handler by which other leaders read this server's clock.

@@ -49,10 +49,31 @@ func (l *Leader) runSurvey(ctx context.Context) error {
 			}
 		}
 		survey.RestoreEpoch = summary.Map.RestoreEpoch
-		if _, err := l.Propose(ctx, &commands.Command{MergeLocks: survey}); err != nil {
+		result, err := l.Propose(ctx, &commands.Command{MergeLocks: survey})
+		if err != nil {
 			return err
 		}
+		if conflict := result.GetError(); conflict != nil {
+			return l.reportConflict(ctx, conflict)
+		}
 	}
+}
+
+// reportConflict makes CheckBackup return conflict until ctx ends. Another attempt would have the same result.
+func (l *Leader) reportConflict(ctx context.Context, conflict error) error {
+	l.Logger.Error("the restored catalog cannot serve", "error", conflict)
+	l.conflict.Store(&conflict)
+	defer l.conflict.Store(nil)
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+// CheckBackup returns errcode.ErrInvalid if this server leads a restored catalog that cannot keep a locked version.
+func (l *Leader) CheckBackup() error {
+	if conflict := l.conflict.Load(); conflict != nil {
+		return errcode.New(errcode.Invalid, "%v", *conflict)
+	}
+	return nil
 }
 
 // fetchCopies asks every server, because one may have been a keeper in a smaller cluster. A quorum of keepers has answered for all

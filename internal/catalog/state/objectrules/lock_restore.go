@@ -12,18 +12,19 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
-// MergeLocks repeats the changes of locks that a restore has lost, in their order, and logs them again.
+// MergeLocks repeats the changes of locks that a restore has lost, in their order, and logs them again. It stops at a locked version that
+// conflicts with the backup. The earlier records are then merged, but the survey never ends, so this history destroys and acknowledges nothing.
 func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 	logState := t.GetLockLogState()
 	if !logState.NeedsSurvey || survey.RestoreEpoch != t.Cluster.Map.RestoreEpoch || survey.After != logState.MergedSequence {
 		return
 	}
-	logState.NeedsSurvey, logState.MergedSequence = !survey.IsComplete, survey.Through
 	logState.SkippedSequence = max(logState.SkippedSequence, survey.SkippedSequence)
 	t.StoreRecord(schema.LockLogStateKey, &logState)
-	for _, record := range survey.Records {
+	for index, record := range survey.Records {
 		bucket, err := t.GetBucketRecord(record.Bucket)
 		if err != nil {
 			bucket = t.addBucket(&catalog.CreateBucketRequest{Name: record.Bucket, IsWriteOnce: record.IsWriteOnce})
@@ -31,30 +32,45 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 		if bucket.Versioning, bucket.HasLocks = catalog.VersioningEnabled, true; record.DefaultRetention != nil {
 			bucket.DefaultRetention = *record.DefaultRetention
 			t.logLockSettings(bucket)
-		} else {
-			t.mergeVersion(bucket, &record)
+		} else if !t.mergeVersion(bucket, &record) && !t.isUnlockedLater(survey.Records[index:]) {
+			t.SetRefusal(errcode.New(errcode.Precondition, "the backup is from before another restore, and has purged or replaced data of the "+
+				"version %x of %q in bucket %q, which was locked after that restore; this catalog erases nothing, so restore the backup "+
+				"of that restore, or one made after it", catalog.GetTag(record.Object.Head), record.Key, record.Bucket))
+			return
 		}
 		t.storeBucket(bucket)
 		// The servers no longer count the shares of an inserted version as lost, but unlocked commits may have followed it.
 		t.StoreRecord(schema.MakeNameKey(schema.TableBlockedBucket, bucket.Name), true)
 	}
+	logState = t.GetLockLogState()
+	logState.NeedsSurvey, logState.MergedSequence = !survey.IsComplete, survey.Through
+	t.StoreRecord(schema.LockLogStateKey, &logState)
 }
 
-// mergeVersion leaves a missing version lost if its lock has ended, or if the backup has begun to erase it. The backup can have retired
-// a locked version if it is from a history that an earlier restore has abandoned.
-func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
+// isUnlockedLater reports whether the last of records that concerns the version of records[0] has no active lock.
+func (t *Rules) isUnlockedLater(records []schema.LockRecord) bool {
+	for _, record := range slices.Backward(records) {
+		if record.Object != nil && record.Object.Head == records[0].Object.Head {
+			return !record.Object.Lock.IsActive(t.ConfirmedTime)
+		}
+	}
+	return false
+}
+
+// mergeVersion leaves a missing version lost if its lock has ended. It returns false, and writes nothing, if the version conflicts with the
+// backup. The backup can have retired a locked version if it is from a history that an earlier restore has abandoned.
+func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord) bool {
 	id, lock := catalog.GetTag(record.Object.Head), record.Object.Lock
-	retired, retiredKey := new(schema.RetiredRecord), schema.MakeRetirementKey(schema.TableRetired, bucket.Name, record.Key, record.Object.Head)
-	isErased := t.LoadRecord(retiredKey, retired) && t.FindSegment(record.Object.Head) == nil ||
-		t.HasKeyWithPrefix(schema.MakeRetirementKey(schema.TablePurged, bucket.Name, record.Key, record.Object.Head))
-	if t.findVersionEntry(bucket.Name, record.Key, &id) == nil && lock.IsActive(t.ConfirmedTime) && !isErased {
-		t.DeleteRecord(retiredKey)
-		t.insertVersion(bucket, record, retired.PartList)
+	if t.findVersionEntry(bucket.Name, record.Key, &id) == nil {
+		if !lock.IsActive(t.ConfirmedTime) {
+			return true
+		}
+		if t.conflictsWithBackup(record) {
+			return false
+		}
+		t.insertVersion(bucket, record)
 	}
 	entry := t.findVersionEntry(bucket.Name, record.Key, &id)
-	if entry == nil {
-		return
-	}
 	// The entry may be from another lost history than the backup's.
 	restored := entry.Object.Lock
 	if _, isPermitted := restored.ApplyChange(objectlock.Change{Retention: &lock.Retention, BypassesGovernance: true}, t.ConfirmedTime); !isPermitted {
@@ -65,6 +81,7 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 	}
 	t.storeLock(bucket, entry, lock)
 	t.AppendAudit(catalog.AuditSetLock, bucket.Name, record.Key, fmt.Sprintf("%x %s, restored", id, lock))
+	return true
 }
 
 // isReinserted reports whether due would erase a version that mergeVersion has inserted since its retirement.
@@ -77,8 +94,7 @@ func (t *Rules) isReinserted(due *schema.Task) bool {
 }
 
 // insertVersion adds a version that the backup lacks, without its tags and its lock. It is current unless the current one is newer.
-// partList is 0 unless the backup has retired the version with that list.
-func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord, partList uint64) {
+func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
 	logged, key := record.Object, record.Key
 	object := schema.NewObjectRecord(&record.Segments[0].Record)
 	object.Size, object.ModifiedAt, object.PartCount, object.Charges = logged.Size, logged.ModifiedAt, logged.PartCount, logged.Charges
@@ -86,7 +102,8 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	for _, loggedSegment := range record.Segments {
 		t.RestoreSegment(&loggedSegment.Record, loggedSegment.ShareLength)
 	}
-	t.insertSources(bucket, record, object, partList)
+	t.insertSources(bucket, record, object)
+	t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, bucket.Name, key, object.Head))
 	keepVersion := func(kept *schema.ObjectRecord, replacedAt catalog.Timestamp) {
 		t.storeHistoryEntry(bucket, &schema.HistoryRecord{Key: key, Object: kept, Sequence: t.AllocateSequence(), KeptAt: t.Counters.Clock, ReplacedAt: replacedAt})
 	}
@@ -105,21 +122,13 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 
 // insertSources gives object its part list. The restored state may have the sources already: in the upload that produced them, or in
 // another version that shares them.
-func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object *schema.ObjectRecord, partList uint64) {
+func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object *schema.ObjectRecord) {
 	head, sources := &record.Segments[0].Record, record.Segments[1:]
-	lastSource := record.Segments[len(sources)].Record.Descriptor.ComputeID()
-	if !head.Descriptor.IsCopy && len(sources) > 0 && len(t.ListReferences(lastSource)) == 0 {
-		t.referenceOtherCompletion(bucket, record.Key, sources, lastSource)
+	lastSource, partList := getLastSource(record), t.findExistingPartList(record)
+	if other := t.findOtherCompletion(record); other != nil {
+		t.StoreRecord(schema.MakeReferenceKey(lastSource, other.Head), &schema.ReferenceRecord{Key: record.Key, PartList: other.PartList, IsOriginal: true})
 	}
-	references := t.ListReferences(lastSource)
-	var original *schema.HistoryRecord
-	if len(references) > 0 {
-		partList = references[0].PartList
-	} else if head.Descriptor.IsCopy {
-		if original = t.findVersionEntry(bucket.Name, record.OriginalKey, new(catalog.GetTag(record.OriginalHead))); original != nil {
-			partList = original.Object.PartList
-		}
-	}
+	references, original := t.ListReferences(lastSource), t.findOriginal(record)
 	if partList == 0 && len(sources) > 0 {
 		partList = t.insertPartList(bucket, cmp.Or(record.OriginalKey, record.Key), sources)
 	}
@@ -147,20 +156,6 @@ func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRe
 	}
 }
 
-// referenceOtherCompletion adds a reference for the version of key, if any, with which an abandoned history has completed the same upload.
-func (t *Rules) referenceOtherCompletion(bucket *schema.BucketRecord, key string, sources []schema.LoggedSegment, lastSource segment.ID) {
-	isSame := func(id segment.ID, source schema.LoggedSegment) bool {
-		return id == source.Record.Descriptor.ComputeID()
-	}
-	for entry := range t.ScanEntriesAbove(bucket.Name, key, 0) {
-		if other := entry.Object; other != nil && other.PartList != 0 && t.FindLastSource(other.Head, other.PartList) == lastSource &&
-			slices.EqualFunc(slices.Collect(t.ScanListedSegments(other.PartList)), sources, isSame) {
-			t.StoreRecord(schema.MakeReferenceKey(lastSource, other.Head), &schema.ReferenceRecord{Key: key, PartList: other.PartList, IsOriginal: true})
-			return
-		}
-	}
-}
-
 // insertPartList returns a new list of sources. It takes them from their upload to key, which the backup may have unfinished or retired.
 func (t *Rules) insertPartList(bucket *schema.BucketRecord, key string, sources []schema.LoggedSegment) uint64 {
 	partList, isSource := t.AllocateSequence(), map[segment.ID]bool{}
@@ -169,15 +164,14 @@ func (t *Rules) insertPartList(bucket *schema.BucketRecord, key string, sources 
 		isSource[id] = true
 		t.StoreRecord(schema.MakeKey(schema.TablePart, partList, source.ListNumber), &schema.PartRecord{ID: id})
 	}
-	prefix := schema.MakeNamePrefix(schema.TableRetired, bucket.Name, key)
-	for _, retired := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-		for partKey, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, retired.PartList, 0) {
+	for _, retiredList := range t.listUnsharedRetiredLists(bucket.Name, key) {
+		for partKey, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, retiredList, 0) {
 			if isSource[part.ID] {
 				t.DeleteRecord(partKey)
 			}
 		}
 	}
-	if _, upload, err := t.GetUploadOrStream(&catalog.UploadReference{Bucket: bucket.Name, Key: key, ID: sources[0].Record.Upload}); err == nil {
+	if _, upload, err := t.GetUploadOrStream(queries.MakeUploadReference(key, &sources[0].Record)); err == nil {
 		if t.emptyPartList(upload, isSource); upload.Stream != nil {
 			t.DeleteRecord(upload.MakeKey())
 		} else {
@@ -185,4 +179,101 @@ func (t *Rules) insertPartList(bucket *schema.BucketRecord, key string, sources 
 		}
 	}
 	return partList
+}
+
+func listSourceIDs(record *schema.LockRecord) (ids []segment.ID) {
+	for _, source := range record.Segments[1:] {
+		ids = append(ids, source.Record.Descriptor.ComputeID())
+	}
+	return ids
+}
+
+// getLastSource returns the head of a version without a part list.
+func getLastSource(record *schema.LockRecord) segment.ID {
+	return record.Segments[len(record.Segments)-1].Record.Descriptor.ComputeID()
+}
+
+// findOriginal returns nil unless record is a copy whose original exists.
+func (t *Rules) findOriginal(record *schema.LockRecord) *schema.HistoryRecord {
+	if !record.Segments[0].Record.Descriptor.IsCopy {
+		return nil
+	}
+	return t.findVersionEntry(record.Bucket, record.OriginalKey, new(catalog.GetTag(record.OriginalHead)))
+}
+
+// findOtherCompletion returns the version, if any, with which an abandoned history has completed the same upload with the same sources,
+// unless these have references already.
+func (t *Rules) findOtherCompletion(record *schema.LockRecord) *schema.ObjectRecord {
+	sourceIDs := listSourceIDs(record)
+	if record.Segments[0].Record.Descriptor.IsCopy || len(sourceIDs) == 0 || len(t.ListReferences(getLastSource(record))) > 0 {
+		return nil
+	}
+	for entry := range t.ScanEntriesAbove(record.Bucket, record.Key, 0) {
+		if other := entry.Object; other != nil && other.PartList != 0 && t.FindLastSource(other.Head, other.PartList) == getLastSource(record) &&
+			slices.Equal(slices.Collect(t.ScanListedSegments(other.PartList)), sourceIDs) {
+			return other
+		}
+	}
+	return nil
+}
+
+// findExistingPartList returns the list that the missing version of record would share with other versions, or that it had when the backup
+// retired it, or 0.
+func (t *Rules) findExistingPartList(record *schema.LockRecord) uint64 {
+	if references := t.ListReferences(getLastSource(record)); len(references) > 0 {
+		return references[0].PartList
+	}
+	if other := t.findOtherCompletion(record); other != nil {
+		return other.PartList
+	}
+	if original := t.findOriginal(record); original != nil {
+		return original.Object.PartList
+	}
+	var retired schema.RetiredRecord
+	t.LoadRecord(schema.MakeRetirementKey(schema.TableRetired, record.Bucket, record.Key, record.Object.Head), &retired)
+	return retired.PartList
+}
+
+// listUnsharedRetiredLists returns the part lists of key that await their erasure, and that no copy uses.
+func (t *Rules) listUnsharedRetiredLists(bucket, key string) (partLists []uint64) {
+	prefix := schema.MakeNamePrefix(schema.TableRetired, bucket, key)
+	for retiredKey, retired := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		if retired.PartList != 0 && len(t.ListReferences(t.FindLastSource(schema.GetLastSegmentID(retiredKey), retired.PartList))) == 0 {
+			partLists = append(partLists, retired.PartList)
+		}
+	}
+	return partLists
+}
+
+// conflictsWithBackup reports whether the backup has begun to erase the missing version of record, or has an owner of one of its sources
+// that insertSources can neither share it with nor take it from. That owner would erase the source. No ancestor of the lock's history has either.
+func (t *Rules) conflictsWithBackup(record *schema.LockRecord) bool {
+	hasRetirement := func(table byte, key string, id segment.ID) bool {
+		return t.HasKeyWithPrefix(schema.MakeRetirementKey(table, record.Bucket, key, id))
+	}
+	head, sourceIDs := record.Object.Head, listSourceIDs(record)
+	if hasRetirement(schema.TablePurged, record.Key, head) || hasRetirement(schema.TableRetired, record.Key, head) && t.FindSegment(head) == nil {
+		return true
+	}
+	if len(sourceIDs) == 0 {
+		return false
+	}
+	if partList := t.findExistingPartList(record); partList != 0 {
+		return !slices.Equal(slices.Collect(t.ScanListedSegments(partList)), sourceIDs)
+	}
+	uploadKey, isTransferable := cmp.Or(record.OriginalKey, record.Key), map[segment.ID]bool{}
+	partLists := t.listUnsharedRetiredLists(record.Bucket, uploadKey)
+	if _, upload, err := t.GetUploadOrStream(queries.MakeUploadReference(uploadKey, &record.Segments[1].Record)); err == nil {
+		partLists = append(partLists, upload.PartList)
+	}
+	for _, partList := range partLists {
+		for id := range t.ScanListedSegments(partList) {
+			isTransferable[id] = true
+		}
+	}
+	return slices.ContainsFunc(sourceIDs, func(id segment.ID) bool {
+		// A plain original is the source itself, which the copy's reference protects.
+		return hasRetirement(schema.TablePurged, uploadKey, id) ||
+			id != record.OriginalHead && (hasRetirement(schema.TableRetired, uploadKey, id) || t.FindSegment(id) != nil && !isTransferable[id])
+	})
 }

@@ -64,8 +64,9 @@ func (s *purgeStep) purgeTable(table byte) {
 	switch table {
 	case schema.TablePurged:
 		// An earlier purge is unconfirmed. Its statements may have been trimmed while a server was down.
+		// A restore may have registered the segment again, for a locked version.
 		purgeRecords(s, table, func(key []byte, purged *schema.PurgedRecord) {
-			if id := schema.GetLastSegmentID(key); purged.IsDead && id != (segment.ID{}) {
+			if id := schema.GetLastSegmentID(key); purged.IsDead && id != (segment.ID{}) && s.FindSegment(id) == nil {
 				s.DeclarePurged(id)
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // ListDueLockEnds returns the earliest of those that are due at now, up to limit.
@@ -36,4 +37,9 @@ func (v *View) ListLockLog(selected objectlock.LogRange) (*objectlock.LogPage, e
 		}
 	}
 	return page, nil
+}
+
+// NeedsLockSurvey reports whether a restored state may lack a lock on any version, even on one that it has retired or erased.
+func (v *View) NeedsLockSurvey(clusterMap *topology.Map) bool {
+	return clusterMap.HasProtectedShares && v.GetLockLogState().NeedsSurvey
 }

@@ -73,7 +73,7 @@ func (v *View) classifyUnregistered(cluster *schema.ClusterRecord, share catalog
 	switch isOpen := share.UploadEpoch >= cluster.Map.FirstOpenEpoch; {
 	case isOpen && v.LoadRecord(schema.MakeTombstoneKey(share.ID, share.UploadEpoch), new(catalog.MutationResult)):
 		return catalog.ShareDead
-	case isOpen || slices.ContainsFunc(cluster.ProtectedEpochs, hasEpoch):
+	case isOpen || slices.ContainsFunc(cluster.ProtectedEpochs, hasEpoch) || v.NeedsLockSurvey(&cluster.Map):
 		return catalog.ShareUnknown
 	case slices.ContainsFunc(cluster.ReleasedEpochs, hasEpoch):
 		return catalog.ShareDead
