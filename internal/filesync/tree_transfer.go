@@ -28,6 +28,9 @@ const (
 // which leaves three quarters of the limit to the connections.
 const descriptorLimitPerFile = 12
 
+// ErrFilesFailed is the result of a TreeTransfer that has tried every file.
+var ErrFilesFailed = errors.New("files failed, as listed above; the others were transferred")
+
 // TreeTransfer runs the transfers of a recursive command in parallel. A failure that concerns one file is
 // reported and the others go on. Any other failure stops them all.
 type TreeTransfer struct {
@@ -116,7 +119,7 @@ func (t *TreeTransfer) Finish(listErr error) error {
 	case err != nil:
 		return err
 	case t.errorCount > 0:
-		return fmt.Errorf("%d of %d files failed, as listed above; the others were transferred", t.errorCount, t.fileCount)
+		return fmt.Errorf("%d of %d %w", t.errorCount, t.fileCount, ErrFilesFailed)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,9 @@ import (
 type rewriter struct {
 	client         *coset.Client
 	isRecursive    bool
+	restarts       bool
 	options        coset.RewriteOptions
+	journal        *rewriteJournal
 	rewrittenCount atomic.Int64
 }
 
@@ -30,7 +33,8 @@ func NewRewriteCommand(flags *base.Flags) *cobra.Command {
 		Short: "Encode an object, or a tree of objects, again with new keys and randomness",
 		Long: "Read the current and the kept versions of KEY and store each again. The old shares are erased after the\n" +
 			"retention. With -r, also rewrite every key under KEY/, or every key of BUCKET if KEY is empty.\n" +
-			"A write-once or versioned bucket needs its admin grant. Afterwards, back up the catalog again.",
+			"A write-once or versioned bucket needs its admin grant. Afterwards, back up the catalog again.\n" +
+			"With -r, the same command on the same machine resumes a run that was interrupted. It skips the files that run has finished.",
 		Args: cobra.ExactArgs(1),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) (err error) {
 			path := objectpath.Parse(arguments[0])
@@ -40,8 +44,11 @@ func NewRewriteCommand(flags *base.Flags) *cobra.Command {
 				}
 			}
 			r.client = client
+			r.openJournal(command, path)
 			transfer := filesync.NewTreeTransfer(command.Context(), command.ErrOrStderr())
 			err = transfer.Finish(r.startVersions(transfer, path))
+			// The journal of a run in which single files have failed, such as locked ones, would make every later run skip the others.
+			err = errors.Join(err, r.journal.closeFile(err == nil || errors.Is(err, filesync.ErrFilesFailed)))
 			count := r.rewrittenCount.Load()
 			if err == nil || count > 0 {
 				fmt.Fprintf(command.OutOrStdout(), "Files rewritten: %d\n", count)
@@ -54,15 +61,31 @@ func NewRewriteCommand(flags *base.Flags) *cobra.Command {
 	}
 	command.Flags().BoolVarP(&r.isRecursive, "recursive", "r", false, "rewrite every key under KEY/")
 	command.Flags().BoolVar(&r.options.ReducedOnly, "reduced-only", false, "skip the files whose segments all have the full dimension")
+	command.Flags().BoolVar(&r.restarts, "restart", false, "also rewrite the files that an interrupted run has finished")
 	return command
+}
+
+// openJournal needs none for --reduced-only, which skips its own results.
+func (r *rewriter) openJournal(command *cobra.Command, path objectpath.Path) {
+	if !r.isRecursive || r.options.ReducedOnly {
+		return
+	}
+	var err error
+	if r.journal, err = openRewriteJournal(r.client.GetClusterID(), path, r.restarts); err != nil {
+		command.PrintErrf("coset: an interruption will restart this rewrite from its first file: %v\n", err)
+	} else if count := len(r.journal.previousIDs); count > 0 {
+		command.PrintErrf("coset: resuming the run that stopped at %s after %d files; --restart rewrites those again\n",
+			r.journal.stoppedAt.UTC().Format(time.RFC3339), count)
+	}
 }
 
 func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo) error {
 	options := r.options
 	options.Version = version.Version
-	_, isRewritten, err := r.client.Rewrite(ctx, version.Bucket, version.Key, options)
+	rewritten, isRewritten, err := r.client.Rewrite(ctx, version.Bucket, version.Key, options)
 	if isRewritten {
 		r.rewrittenCount.Add(1)
+		r.journal.addVersion(rewritten.Version)
 	}
 	if r.isRecursive && (errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPrecondition)) {
 		// A version that was destroyed since the listing has no shares left to replace.
@@ -94,6 +117,7 @@ func (r *rewriter) startVersions(transfer *filesync.TreeTransfer, path objectpat
 			rewrite := func(ctx context.Context) error { return r.rewriteVersion(ctx, version.ObjectInfo) }
 			switch {
 			case err != nil || version.DeleteMarker || version.Alias || version.Latest && r.options.ReducedOnly && !isReduced[version.Version]:
+			case r.journal.hasVersion(version.Version):
 			case r.isRecursive:
 				err = transfer.StartFile(version.Size, rewrite)
 			default:
