@@ -184,3 +184,39 @@ func (i *Issuer) ReplaceServer(entry ServerEntry) error {
 	i.bundles[len(i.bundles)-1].obsoleteFileName = bootstrapFilePath
 	return nil
 }
+
+// ReplaceZone is ReplaceServer for all servers of one zone, which entries must list. The spares in entries replace those of the zone.
+func (i *Issuer) ReplaceZone(entries []ServerEntry) error {
+	entries, spares := splitSpares(entries)
+	groups, err := buildGroups(entries, i.config.Shape)
+	if err != nil {
+		return err
+	}
+	if len(groups) == 0 {
+		return errcode.New(errcode.Config, "the inventory has only spares; list every server of one zone")
+	}
+	zone := groups[0].Zone
+	expected := i.config.ListZoneGroups(zone)
+	if !slices.EqualFunc(groups, expected, func(group topology.Group, id topology.GroupID) bool { return group.ID == id && group.Zone == zone }) ||
+		slices.ContainsFunc(spares, func(spare ServerEntry) bool { return spare.Zone != zone }) {
+		return errcode.New(errcode.Config, "the inventory must list exactly the groups of one zone; zone %d has %v", zone, expected)
+	}
+	for _, group := range groups {
+		for _, spare := range i.config.FindGroup(group.ID).Spares {
+			if err := i.RevokeCertificates([]string{spare.ID.String()}); err != nil {
+				return err
+			}
+		}
+		// All addresses change at once, because a new machine may have that of another slot's lost one.
+		i.editConfig().FindGroup(group.ID).Addresses = group.Addresses
+	}
+	if err := i.checkHosts(entries); err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if err := i.ReplaceServer(entry); err != nil {
+			return err
+		}
+	}
+	return i.AddSpares(spares)
+}

@@ -193,3 +193,32 @@ func TestRecoveryIgnoresVotersWithUntrustedCertificates(t *testing.T) {
 		requireRecovery(t, cluster, true)
 	})
 }
+
+// The configuration is the one that coset cluster replace-zone signs.
+func TestLostZoneIsRebuiltOnItsReplacements(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it rebuilds a zone")
+	}
+	runWithFixture(t, 6, topology.Timing{GracePeriod: 20 * time.Second}, func(t *testing.T, f *fixture) {
+		f.putObjects("a", "b", "c", "d")
+		f.Wipe("z0")
+		time.Sleep(90 * time.Second) // The catalog replaces the zone's voters.
+		f.putObjects("reduced")
+		lost, path := f.ResolveTargets("z0"), filepath.Join(t.TempDir(), "cluster.signed")
+		require.NoError(t, os.WriteFile(path, f.Identity.UpdateConfig(func(config *topology.Config) {
+			config.Groups, config.Revocations = slices.Clone(config.Groups), map[string]uint64{}
+			for _, id := range lost {
+				group := config.FindGroup(id.Group)
+				group.Addresses = slices.Clone(group.Addresses)
+				group.Addresses[id.Slot], config.Revocations["server/"+id.String()] = "new-"+id.String()+":7000", 1
+			}
+		}), 0o600))
+		require.Contains(t, f.runCommand(0, "admin", "apply-config", path), "revoke server/g05s14")
+		startAtConfiguredAddresses(t, f.Cluster, lost)
+
+		f.runCommand(0, "admin", "wait-healthy", "--timeout", "10m")
+		f.Kill("z1", "g02s03", "g03s04")
+		f.WaitUntil(time.Minute, "the catalog answers", func() bool { return f.FetchReport().CatalogError == "" })
+		f.requireContents()
+	})
+}

@@ -123,6 +123,22 @@ func newReplaceServerCommand(flags *issuerFlags) *cobra.Command {
 	return flags.registerServerFlags(command)
 }
 
+func newReplaceZoneCommand(flags *issuerFlags) *cobra.Command {
+	var inventoryPath string
+	command := flags.newChangeCommand("replace-zone --inventory FILE", "Revoke the servers and spares of a lost zone, and make the files of their replacements",
+		cobra.NoArgs,
+		func(issuer *provision.Issuer, _ []string) error {
+			entries, err := provision.ReadServerInventory(inventoryPath)
+			if err != nil {
+				return err
+			}
+			return issuer.ReplaceZone(entries)
+		})
+	command.Flags().StringVar(&inventoryPath, "inventory", "", serverInventoryUsage)
+	base.RequireFlags(command, "inventory")
+	return flags.registerServerFlags(command)
+}
+
 func newSetTimingCommand(flags *issuerFlags) *cobra.Command {
 	var timing topology.Timing
 	command := flags.newChangeCommand("set-timing", "Change cluster-wide durations", cobra.NoArgs,
