@@ -9,6 +9,8 @@ import (
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/share/generation"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -23,13 +25,20 @@ type clusterSnapshot struct {
 	segments   map[segment.ID]liveSegment
 	// shares has an entry for each running server.
 	shares map[topology.ServerID]map[segment.ID]bool
-	voters voterSnapshot
+	// generations describes those shares if the scenario renews, and is nil otherwise.
+	generations map[topology.ServerID]map[segment.ID]shareapi.Generations
+	// machines has the primary or spare of each slot.
+	machines   map[topology.ServerID]topology.ServerID
+	isRenewing bool
+	voters     voterSnapshot
 }
 
 type liveSegment struct {
 	bucket    string
 	dimension int
 	placement *topology.Placement
+	sequence  uint64
+	decision  segment.Decision
 }
 
 // voterSnapshot describes the catalog's members on the running servers.
@@ -58,7 +67,7 @@ func (c *clusterSnapshot) listSegments(s *simulation) error {
 	if err != nil {
 		return err
 	}
-	c.clusterMap = before.Map
+	c.clusterMap, c.isRenewing = before.Map, before.Renewal.Round.IsRunning
 	for index := range c.clusterMap.Placements {
 		placement := &c.clusterMap.Placements[index]
 		isSuccessor := slices.ContainsFunc(c.clusterMap.Placements, func(other topology.Placement) bool {
@@ -73,7 +82,7 @@ func (c *clusterSnapshot) listSegments(s *simulation) error {
 			return err
 		}
 		for _, entry := range page.Entries {
-			c.segments[entry.ID] = liveSegment{entry.Descriptor.Bucket, entry.Descriptor.Dimension, placement}
+			c.segments[entry.ID] = liveSegment{entry.Descriptor.Bucket, entry.Descriptor.Dimension, placement, entry.Sequence, entry.Decision}
 		}
 	}
 	after, err := s.Session.Catalog.GetStatus(ctx)
@@ -86,11 +95,28 @@ func (c *clusterSnapshot) listSegments(s *simulation) error {
 // countServers takes no virtual time.
 func (c *clusterSnapshot) countServers(s *simulation) {
 	c.time, c.shares, c.voters = time.Now(), map[topology.ServerID]map[segment.ID]bool{}, s.countVoters()
+	c.machines = map[topology.ServerID]topology.ServerID{}
 	for _, id := range s.config.ListServers() {
+		c.machines[id] = s.findMachine(id)
 		if running := s.GetServer(id); running != nil {
 			c.shares[id] = map[segment.ID]bool{}
 			for _, segmentID := range running.Store.ListIDs() {
 				c.shares[id][segmentID] = true
+			}
+		}
+	}
+	if s.scenario.renews {
+		c.countGenerations(s)
+	}
+}
+
+func (c *clusterSnapshot) countGenerations(s *simulation) {
+	c.generations = map[topology.ServerID]map[segment.ID]shareapi.Generations{}
+	for id, shares := range c.shares {
+		if running := s.GetServer(id); running != nil {
+			c.generations[id] = map[segment.ID]shareapi.Generations{}
+			for segmentID := range shares {
+				c.generations[id][segmentID] = generation.NewStore(running.Store).ListGenerations(segmentID)
 			}
 		}
 	}
@@ -159,11 +185,44 @@ func (v voterSnapshot) getMostVotersInGroup() (most int) {
 
 func excludeNone(topology.ServerID) bool { return false }
 
-// listHolders returns the running servers of groups that hold a share of id.
-func (c *clusterSnapshot) listHolders(id segment.ID, groups ...topology.GroupID) (holders []topology.ServerID) {
+// listGenerations returns the decided generation of id, and then the others that a running server of its placement has.
+func (c *clusterSnapshot) listGenerations(id segment.ID) []segment.Generation {
+	live := c.segments[id]
+	generations := []segment.Generation{live.decision.Generation}
+	if c.generations == nil || live.placement == nil {
+		return generations
+	}
+	for _, server := range live.placement.ListServers(c.config) {
+		for _, held := range c.generations[server][id].Held {
+			if !slices.Contains(generations, held.Generation) {
+				generations = append(generations, held.Generation)
+			}
+		}
+	}
+	return generations
+}
+
+func (c *clusterSnapshot) hasGeneration(server topology.ServerID, id segment.ID, selected segment.Generation) bool {
+	return c.shares[server][id] && (c.generations == nil || slices.ContainsFunc(c.generations[server][id].Held, func(held shareapi.HeldGeneration) bool {
+		return held.Generation == selected && held.Length > 0
+	}))
+}
+
+// listHolders is listGenerationHolders for the generation that most servers of the placement have. The decision that the snapshot has
+// listed may have been replaced before the count.
+func (c *clusterSnapshot) listHolders(id segment.ID, groups ...topology.GroupID) []topology.ServerID {
+	commonest := slices.MaxFunc(c.listGenerations(id), func(a, b segment.Generation) int {
+		placed := c.segments[id].placement.Groups
+		return len(c.listGenerationHolders(id, a, placed...)) - len(c.listGenerationHolders(id, b, placed...))
+	})
+	return c.listGenerationHolders(id, commonest, groups...)
+}
+
+// listGenerationHolders returns the running servers of groups that hold a share of id in the selected generation.
+func (c *clusterSnapshot) listGenerationHolders(id segment.ID, selected segment.Generation, groups ...topology.GroupID) (holders []topology.ServerID) {
 	for _, group := range groups {
 		for _, server := range c.config.ListGroupServers(group) {
-			if c.shares[server][id] {
+			if c.hasGeneration(server, id, selected) {
 				holders = append(holders, server)
 			}
 		}

@@ -39,7 +39,7 @@ func (s *simulation) recordOutages(servers []topology.ServerID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range servers {
-		if running := s.GetServer(id); running != nil {
+		if running := s.Cluster.GetServer(id); running != nil {
 			s.outages[id] = outage{time.Now(), running.Store.ListIDs()}
 		}
 	}
@@ -84,7 +84,7 @@ func (s *simulation) crashServers(servers []topology.ServerID) {
 
 // startServers starts those of servers that are stopped and not destroyed.
 func (s *simulation) startServers(servers []topology.ServerID) {
-	servers = slices.DeleteFunc(slices.Clone(servers), func(id topology.ServerID) bool { return s.destroyed[id] || s.GetServer(id) != nil })
+	servers = slices.DeleteFunc(slices.Clone(servers), func(id topology.ServerID) bool { return s.destroyed[id] || s.Cluster.GetServer(id) != nil })
 	if len(servers) > 0 {
 		s.recordStep("start %v", servers)
 		s.forgetOutages(servers)

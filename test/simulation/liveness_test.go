@@ -93,7 +93,7 @@ func (c *clusterSnapshot) checkShares() error {
 	for id, live := range c.segments {
 		successor := c.clusterMap.FindPlacement(live.placement.Successor)
 		for _, group := range live.placement.Groups {
-			lacking := excludeServers(c.listRunningServers(group), c.listHolders(id, group))
+			lacking := excludeServers(c.listRunningServers(group), c.listGenerationHolders(id, live.decision.Generation, group))
 			if len(lacking) > 0 && (successor == nil || successor.HasGroup(group)) {
 				return fmt.Errorf("%v lack segment %s of placement %+v, which has dimension %d and the share counts %v",
 					lacking, id, *live.placement, live.dimension, countByGroup(c.listHolders(id, live.placement.Groups...), excludeNone))

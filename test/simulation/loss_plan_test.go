@@ -54,22 +54,36 @@ func (s *simulation) planLoss(choose func(*lossPlan), apply func([]topology.Serv
 	apply(slices.SortedFunc(maps.Keys(plan.lost), topology.ServerID.Compare))
 }
 
-// addConstraints protects each live segment at its placement, and at each successor as if the move had ended, because
-// the commit of the move may be in transit.
+// addConstraints protects each generation of a live segment that has rank k, because a decision for it may be in transit.
 func (p *lossPlan) addConstraints() {
 	for _, id := range slices.SortedFunc(maps.Keys(p.snapshot.segments), func(a, b segment.ID) int { return slices.Compare(a[:], b[:]) }) {
 		live := p.snapshot.segments[id]
-		for placement := live.placement; placement != nil; placement = p.snapshot.clusterMap.FindPlacement(placement.Successor) {
-			constraint := rankConstraint{dimension: live.dimension}
-			for _, group := range placement.Groups {
-				if live.placement.HasGroup(group) {
-					constraint.holders = append(constraint.holders, p.snapshot.listHolders(id, group)...)
-				} else {
-					constraint.holders = append(constraint.holders, p.snapshot.listRunningServers(group)...)
-				}
-			}
-			p.constraints = append(p.constraints, constraint)
+		generations := slices.DeleteFunc(p.snapshot.listGenerations(id), func(generation segment.Generation) bool {
+			return computeRank(countByGroup(p.snapshot.listGenerationHolders(id, generation, live.placement.Groups...), excludeNone)) < live.dimension
+		})
+		if len(generations) == 0 {
+			generations = []segment.Generation{live.decision.Generation}
 		}
+		for _, generation := range generations {
+			p.protectGeneration(id, generation)
+		}
+	}
+}
+
+// protectGeneration adds a constraint at the segment's placement, and at each successor as if the move had ended, because
+// the commit of the move may be in transit.
+func (p *lossPlan) protectGeneration(id segment.ID, generation segment.Generation) {
+	live := p.snapshot.segments[id]
+	for placement := live.placement; placement != nil; placement = p.snapshot.clusterMap.FindPlacement(placement.Successor) {
+		constraint := rankConstraint{dimension: live.dimension}
+		for _, group := range placement.Groups {
+			if live.placement.HasGroup(group) {
+				constraint.holders = append(constraint.holders, p.snapshot.listGenerationHolders(id, generation, group)...)
+			} else {
+				constraint.holders = append(constraint.holders, p.snapshot.listRunningServers(group)...)
+			}
+		}
+		p.constraints = append(p.constraints, constraint)
 	}
 }
 

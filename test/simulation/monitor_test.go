@@ -134,8 +134,16 @@ func (m *monitor) checkDeletions(previous, current *clusterSnapshot) {
 				continue
 			}
 			for _, server := range previous.listHolders(id, group) {
-				if shares := current.shares[server]; shares != nil && !shares[id] && !m.isLiar(server) && !m.hasDiskChangedSince(server, previous.time) {
+				if current.shares[server] == nil || current.machines[server] != previous.machines[server] || m.isLiar(server) ||
+					m.hasDiskChangedSince(server, previous.time) {
+					continue
+				}
+				if decided := live.decision.Generation; !current.shares[server][id] {
 					m.confirmDeletion(server, id, live)
+				} else if previous.hasGeneration(server, id, decided) && !current.hasGeneration(server, id, decided) &&
+					current.generations[server][id].DecisionNumber <= live.decision.Number {
+					m.reportViolation(safety, "%s has erased the generation of decision %+v of segment %s, and has %+v",
+						server, live.decision, id, current.generations[server][id])
 				}
 			}
 		}
@@ -227,13 +235,14 @@ func (m *monitor) checkReport(report *health.Report, before, after *clusterSnaps
 }
 
 // checkScrubClaim requires that a complete check did not begin after the crash of a server that still holds a live share.
+// With spares, another machine may have had the share checked.
 func (m *monitor) checkScrubClaim(report *health.Report, before, after *clusterSnapshot) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for server, outage := range m.outages {
 		for _, id := range outage.shares {
 			earlier, later := before.segments[id].placement, after.segments[id].placement
-			if earlier != nil && later != nil && earlier.HasGroup(server.Group) && later.HasGroup(server.Group) &&
+			if earlier != nil && later != nil && len(m.spares) == 0 && earlier.HasGroup(server.Group) && later.HasGroup(server.Group) &&
 				report.Scrub.CheckedAt.After(outage.startTime) {
 				m.reportViolation(statusAccuracy, "status says that every share was checked after %s, but %s has been down with a share of segment %s since %s",
 					report.Scrub.CheckedAt, server, id, outage.startTime)

@@ -47,7 +47,12 @@ var episodes = map[string]episode{
 	"cold-start-delete":   {(*simulation).runColdStartAfterDelete, 0, 5, false},
 	"sequential-shutdown": {(*simulation).runSequentialShutdown, 0, 5, false},
 	"wrong-rows":          {(*simulation).runWrongRows, 0, 5, true},
+	"renewal":             {(*simulation).runFaultsDuringRenewal, 0, 5, false},
+	"takeover":            {(*simulation).runTakeoverDuringRenewal, 0, 5, true},
 }
+
+// renewalEpisodeNames holds the episodes that start their own rounds of renewal.
+var renewalEpisodeNames = []string{"renewal", "takeover"}
 
 // scenario is what a seed fixes before the run.
 type scenario struct {
@@ -58,6 +63,8 @@ type scenario struct {
 	startsWithoutZone bool
 	// minOperationCount is the number of operations that the history must have.
 	minOperationCount int64
+	// renews starts each episode within a round of renewal, and starts further rounds after the faults.
+	renews bool
 }
 
 // restartDelay is RestartSec of the systemd unit.
@@ -71,7 +78,8 @@ var shortTiming = topology.Timing{
 }
 
 // generateScenario returns the scenario of seed. groupCount and episodeNames, if not zero, override the seed's choice.
-func generateScenario(seed uint64, groupCount int, episodeNames []string) scenario {
+// renews adds renewal to the episodes.
+func generateScenario(seed uint64, groupCount int, episodeNames []string, renews bool) scenario {
 	random := rand.New(rand.NewPCG(seed, 0))
 	options := clustertest.Options{
 		GroupCount:   drawWeighted(random, map[int]int{5: 46, 10: 46, 20: 6, 40: 2}),
@@ -94,22 +102,30 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string) scenar
 	// The CPU time of a production grace period grows with the cluster.
 	hasShortTiming := random.IntN(options.GroupCount/2) != 0
 	if episodeNames == nil {
-		episodeNames = drawEpisodeNames(random, options.GroupCount)
+		episodeNames = drawEpisodeNames(random, options.GroupCount, renews)
 	}
+	if slices.Contains(episodeNames, "takeover") {
+		options.SpareCount = 1
+	}
+	renews = renews || slices.ContainsFunc(episodeNames, func(name string) bool { return slices.Contains(renewalEpisodeNames, name) })
 	if hasShortTiming || slices.ContainsFunc(episodeNames, func(name string) bool { return episodes[name].needsShortTiming }) {
 		options.Timing = shortTiming
 	}
 	toleratesLostZone := slices.Contains(
 		[]string{"rank-loss", "replacement", "cold-start", "pending-commit", "transient-faults", "partition"}, episodeNames[0])
-	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone, 500}
+	return scenario{seed, options, episodeNames, random.IntN(5) == 0 && toleratesLostZone, 500, renews}
 }
 
-func drawEpisodeNames(random *rand.Rand, groupCount int) (names []string) {
+func drawEpisodeNames(random *rand.Rand, groupCount int, renews bool) (names []string) {
 	weights := map[string]int{}
 	for name, episode := range episodes {
-		if groupCount >= episode.minGroupCount {
+		// The episodes with short timing compare shares with copies, which a renewal makes obsolete.
+		if groupCount >= episode.minGroupCount && (!renews || !episode.needsShortTiming) {
 			weights[name] = episode.weight
 		}
+	}
+	if renews {
+		weights["renewal"] = 10
 	}
 	for range 1 + random.IntN(max(1, 15/groupCount)) {
 		names = append(names, drawWeighted(random, weights))
@@ -125,6 +141,9 @@ func (s scenario) String() string {
 	episodes := strings.Join(s.episodeNames, ",")
 	if s.startsWithoutZone {
 		episodes += " without-zone"
+	}
+	if s.renews {
+		episodes += " with-renewals"
 	}
 	return fmt.Sprintf("seed=%d groups=%d timing=%s episodes=%s", s.seed, s.clusterOptions.GroupCount, timing, episodes)
 }

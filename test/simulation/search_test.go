@@ -33,6 +33,7 @@ var (
 	failFastFlag = flag.Bool("stop", false, "stop the search at the first failed seed")
 	groupsFlag   = flag.Int("groups", 0, "replaces each seed's number of groups")
 	episodesFlag = flag.String("episodes", "", "replaces each seed's episodes: names with commas")
+	renewalsFlag = flag.Bool("renewals", false, "renew keys and rows during the episodes")
 	ignoreFlag   = flag.String("ignore", "", "a property whose violations fail no seed, so that they hide no others: status-accuracy")
 	seedFlag     = flag.Uint64("seed", 0, "the seed of TestSeed, which prints the whole log")
 )
@@ -87,7 +88,7 @@ func TestSeed(t *testing.T) {
 	}
 	cryptotest.SetGlobalRandom(t, *seedFlag)
 	s, logger := newSearch(t, ""), slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{ReplaceAttr: shortenTime}))
-	summary := runScenario(t, generateScenario(*seedFlag, s.groupCount, s.episodeNames), logger, s.outputDirectory)
+	summary := runScenario(t, generateScenario(*seedFlag, s.groupCount, s.episodeNames, *renewalsFlag), logger, s.outputDirectory)
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
 	fmt.Printf("%s memory=%dMB\n", summary, memory.Sys/1e6)
@@ -201,7 +202,7 @@ func (s *search) runSeed(ctx context.Context, seed uint64) (causes string, _ err
 		return "", err
 	}
 	s.coverage.addLog(output.Bytes())
-	scenario, cpuTime := generateScenario(seed, s.groupCount, s.episodeNames), (state.UserTime() + state.SystemTime()).Round(time.Second)
+	scenario, cpuTime := generateScenario(seed, s.groupCount, s.episodeNames, *renewalsFlag), (state.UserTime() + state.SystemTime()).Round(time.Second)
 	if err == nil {
 		fmt.Printf("ok   %s %s cpu=%s\n", scenario, summaryPattern.Find(output.Bytes()), cpuTime)
 		return "", nil
@@ -227,7 +228,8 @@ func (s *search) runProcess(ctx context.Context, seed uint64, output io.Writer) 
 	ctx, cancel := context.WithTimeout(ctx, seedTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, s.executable, "-test.run=^TestSeed$", "-output="+s.outputDirectory, fmt.Sprint("-seed=", seed),
-		fmt.Sprint("-groups=", s.groupCount), "-episodes="+strings.Join(s.episodeNames, ","), "-ignore="+*ignoreFlag)
+		fmt.Sprint("-groups=", s.groupCount), "-episodes="+strings.Join(s.episodeNames, ","), "-ignore="+*ignoreFlag,
+		fmt.Sprint("-renewals=", *renewalsFlag))
 	command.Env = slices.Concat(os.Environ(), deterministicEnvironment, []string{childVariable + "=1", "TMPDIR=" + directory})
 	command.Stdout, command.Stderr = output, output
 	err = command.Run()

@@ -35,7 +35,7 @@ func TestShortSet(t *testing.T) {
 	for _, names := range shortSet {
 		t.Run(strings.Join(names, "+"), func(t *testing.T) {
 			t.Parallel()
-			scenario := generateScenario(1, episodes[names[0]].minGroupCount, names)
+			scenario := generateScenario(1, episodes[names[0]].minGroupCount, names, false)
 			scenario.clusterOptions.Timing, scenario.minOperationCount = shortTiming, 0
 			var log bytes.Buffer
 			t.Cleanup(func() {

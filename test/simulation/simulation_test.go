@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,10 @@ import (
 
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // property is a class of promises. A violation is printed as "violation of PROPERTY: details".
@@ -42,6 +46,11 @@ type simulation struct {
 	destroyed map[topology.ServerID]bool
 	// episodeImages holds every disk at the start of the episode. It is nil after a restore, which forbids older catalogs.
 	episodeImages map[topology.ServerID]memdisk.Image
+	// spares is empty unless an episode needs them.
+	spares []topology.ServerID
+	// trigger is set while renewUntilStep waits. runRenewalRequests acts only while areRoundsEnabled is set.
+	trigger          *atomic.Pointer[stepTrigger]
+	areRoundsEnabled atomic.Bool
 
 	// stepCount counts the injected faults and the operator's actions.
 	stepCount atomic.Int64
@@ -74,12 +83,20 @@ type simulation struct {
 func runScenario(t *testing.T, scenario scenario, logger *slog.Logger, outputDirectory string) (summary string) {
 	options := scenario.clusterOptions
 	options.Logger = logger
+	trigger := new(atomic.Pointer[stepTrigger])
+	if scenario.renews {
+		options.ConfigureServer = func(id topology.ServerID, settings *config.Server, serverOptions *server.Options) {
+			scenario.clusterOptions.ConfigureServer(id, settings, serverOptions)
+			serverOptions.Tap = func(event transport.TapEvent) { trigger.Load().observeMessage(event) }
+		}
+	}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		s := &simulation{
 			Cluster: cluster, test: t, scenario: scenario, config: cluster.GetConfig(), logger: logger,
 			random: rand.New(rand.NewPCG(scenario.seed, 1)), destroyed: map[topology.ServerID]bool{}, nextStep: make(chan struct{}),
 			diskFaults: map[topology.ServerID]diskFault{}, diskChangeTimes: map[topology.ServerID]time.Time{},
-			faultyDiskServers: map[topology.ServerID]bool{}, outages: map[topology.ServerID]outage{},
+			faultyDiskServers: map[topology.ServerID]bool{}, outages: map[topology.ServerID]outage{}, trigger: trigger,
+			spares: slices.DeleteFunc(cluster.ResolveTargets(clustertest.AllServers), func(id topology.ServerID) bool { return !id.IsSpare() }),
 		}
 		startTime := time.Now()
 		s.workload = newWorkload(s)
@@ -106,6 +123,9 @@ func (s *simulation) runWithClients(run func()) {
 		tasks.Go(func() { s.workload.runObserver(ctx, index) })
 	}
 	tasks.Go(func() { newMonitor(s).run(ctx) })
+	if s.scenario.renews {
+		tasks.Go(func() { s.runRenewalRequests(ctx) })
+	}
 	run()
 }
 
@@ -125,6 +145,9 @@ func (s *simulation) runEpisodes() {
 		s.random = rand.New(rand.NewPCG(s.scenario.seed, uint64(2+index)))
 		s.recordStep("episode %s", name)
 		s.episodeImages = s.CopyDisks(clustertest.AllServers)
+		if s.areRoundsEnabled.Store(true); s.scenario.renews && !slices.Contains(renewalEpisodeNames, name) {
+			s.renewUntilStep()
+		}
 		episodes[name].run(s)
 		s.endTransientFaults()
 		s.interruptRecovery()
@@ -140,6 +163,9 @@ func (s *simulation) runEpisodes() {
 		s.injectTransientFault()
 		s.endTransientFaults()
 		s.requireRecovery()
+	}
+	if s.scenario.renews {
+		s.requireCompleteRenewal()
 	}
 	s.requireHealthyReport()
 	s.requireKeptVersions()
