@@ -108,7 +108,8 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string, renews
 		options.SpareCount = 1
 	}
 	renews = renews || slices.ContainsFunc(episodeNames, func(name string) bool { return slices.Contains(renewalEpisodeNames, name) })
-	if hasShortTiming || slices.ContainsFunc(episodeNames, func(name string) bool { return episodes[name].needsShortTiming }) {
+	// After a repair from rank k, a renewal waits for one scrub interval.
+	if hasShortTiming || renews || slices.ContainsFunc(episodeNames, func(name string) bool { return episodes[name].needsShortTiming }) {
 		options.Timing = shortTiming
 	}
 	toleratesLostZone := slices.Contains(
@@ -119,7 +120,7 @@ func generateScenario(seed uint64, groupCount int, episodeNames []string, renews
 func drawEpisodeNames(random *rand.Rand, groupCount int, renews bool) (names []string) {
 	weights := map[string]int{}
 	for name, episode := range episodes {
-		// The episodes with short timing compare shares with copies, which a renewal makes obsolete.
+		// The episodes that need short timing compare shares with copies, which a renewal makes obsolete.
 		if groupCount >= episode.minGroupCount && (!renews || !episode.needsShortTiming) {
 			weights[name] = episode.weight
 		}
