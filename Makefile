@@ -116,9 +116,10 @@ faults:
 
 .PHONY: simulate
 
-# SEEDS selects seeds (7 or 1-2000); see docs/testing.md. Without it, seeds 1 to 100 and the mutation checks run.
+# SEEDS selects seeds (7 or 1-2000); see docs/testing.md. Without it, seeds 1 to 100, 20 with renewals and the mutation checks run.
 simulate:
 	go test ./test/simulation -count=1 -timeout 0 -v -run 'TestSearch|TestMutations' -seeds '$(or $(SEEDS),1-100)' $(if $(SEEDS),,-mutations)
+	$(if $(SEEDS),,go test ./test/simulation -count=1 -timeout 0 -v -run TestSearch -seeds 1-20 -renewals -groups 5)
 	$(if $(SEEDS),,go test ./test/disks -count=1 -timeout 0 -run Mutations -mutations)
 
 .PHONY: bench-catalog

@@ -36,9 +36,13 @@ type fixture struct {
 
 // runWithFixture calls test in virtual time, with a cluster that collects garbage within seconds.
 func runWithFixture(t *testing.T, groupCount int, timing topology.Timing, test func(*testing.T, *fixture)) {
+	runWithOptions(t, clustertest.Options{GroupCount: groupCount, Timing: timing}, test)
+}
+
+func runWithOptions(t *testing.T, options clustertest.Options, test func(*testing.T, *fixture)) {
 	t.Parallel()
-	timing = topology.Timing{Retention: time.Second, SweepInterval: time.Second}.Override(timing)
-	clustertest.Run(t, clustertest.Options{GroupCount: groupCount, Timing: timing}, func(t *testing.T, cluster *clustertest.Cluster) {
+	options.Timing = topology.Timing{Retention: time.Second, SweepInterval: time.Second}.Override(options.Timing)
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		test(t, &fixture{t, cluster, clienttest.OpenOnLab(t, cluster.Administrator, coset.Options{}), map[string][]byte{}})
 	})
 }

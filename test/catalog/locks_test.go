@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -94,9 +95,9 @@ func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
 // The later backup has completed an upload with one part. The first restored catalog completes it with both, and locks it.
 func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it restores 75 servers three times")
+		t.Skip("it restores the catalog three times")
 	}
-	runWithFixture(t, 5, topology.Timing{GracePeriod: time.Hour, Retention: time.Minute}, func(t *testing.T, f *fixture) {
+	runWithOptions(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{Retention: 15 * time.Second}}, func(t *testing.T, f *fixture) {
 		f.runCommand(0, "bucket", "versioning", bucket, "on")
 		upload, err := f.client.CreateUpload(f.Context(), bucket, "key", nil)
 		require.NoError(t, err)
@@ -120,7 +121,7 @@ func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 		f.lockKeys("key")
 
 		f.restoreBackup(laterFile)
-		time.Sleep(70 * time.Second) // The retention of the dropped part ends.
+		time.Sleep(30 * time.Second) // The retention of the dropped part ends.
 		for _, command := range []string{"accept-lost-commits", "release-lost-shares"} {
 			require.Contains(t, f.runCommand(base.ExitUsage, "admin", command, "--confirm"), `of "key" in bucket`)
 		}

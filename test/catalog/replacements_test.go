@@ -21,6 +21,7 @@ import (
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -199,7 +200,8 @@ func TestLostZoneIsRebuiltOnItsReplacements(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it rebuilds a zone")
 	}
-	runWithFixture(t, 6, topology.Timing{GracePeriod: 20 * time.Second}, func(t *testing.T, f *fixture) {
+	options := clustertest.Options{GroupCount: 6, ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{GracePeriod: 20 * time.Second}}
+	runWithOptions(t, options, func(t *testing.T, f *fixture) {
 		f.putObjects("a", "b", "c", "d")
 		f.Wipe("z0")
 		time.Sleep(90 * time.Second) // The catalog replaces the zone's voters.
@@ -213,11 +215,11 @@ func TestLostZoneIsRebuiltOnItsReplacements(t *testing.T) {
 				group.Addresses[id.Slot], config.Revocations["server/"+id.String()] = "new-"+id.String()+":7000", 1
 			}
 		}), 0o600))
-		require.Contains(t, f.runCommand(0, "admin", "apply-config", path), "revoke server/g05s14")
+		require.Contains(t, f.runCommand(0, "admin", "apply-config", path), "revoke server/g05s04")
 		startAtConfiguredAddresses(t, f.Cluster, lost)
 
 		f.runCommand(0, "admin", "wait-healthy", "--timeout", "10m")
-		f.Kill("z1", "g02s03", "g03s04")
+		f.Kill("z1", "g02s00", "g03s01")
 		f.WaitUntil(time.Minute, "the catalog answers", func() bool { return f.FetchReport().CatalogError == "" })
 		f.requireContents()
 	})
