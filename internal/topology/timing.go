@@ -17,5 +17,6 @@ func (t Timing) Override(overrides Timing) Timing {
 	return t
 }
 
-// GetRenewalInterval returns 0 if key blocks are renewed only on request.
+// GetRenewalInterval returns 0 if key blocks are renewed only on request, which is the default. A schedule keeps lost disks from adding up
+// against a key, but a client of release 0.4.0 can fail a read during a round. Set one once all labs have upgraded; see journal/decisions/renewal.md.
 func (t Timing) GetRenewalInterval() time.Duration { return max(0, t.RenewalInterval) }

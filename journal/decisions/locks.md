@@ -47,7 +47,7 @@ An inserted version may find its sources in the backup: in its unfinished upload
 
 ## Checks
 
-- All 39 object-lock cases of ceph/s3-tests at `5b39871` pass (`-k object_lock`), on a local cluster.
+- All 39 object-lock cases of ceph/s3-tests at `5b39871` pass (`-k object_lock`), on a local cluster. They passed again after the refusal of [conflicting backups](../bugs/restore/abandoned-backup-erases-locked-version.md).
 - The AWS CLI 1.45 set and read every kind of lock. A client of 790e806 wrote under a default retention, and could not delete, rewrite or purge the version, or suspend versioning.
 - `TestNoMutationDestroysALockedVersion` sends 1,500 random steps. `TestNoRestoreLosesALockedVersion` adds 20 restores of backups from any command of any earlier history.
 - The versioned client of the simulation and the fault campaign holds one version of every fourth key, and requires it after every restore.

@@ -22,14 +22,38 @@ Key blocks alone are rebuilt by a global job. A local one left them unverified, 
 
 ## Cost
 
-`go run ./test/benchmark/virtual -run Rebuild/extents -server-bytes 100000000 -scenarios idle-renew-keys,idle-renew-rows` models hard disks, with groups of 5 and free computation. For 8 shares of 99 MB per server:
+`go run ./test/benchmark/virtual -run Rebuild/extents -server-bytes 100000000 -scenarios idle-renew-rows,renew-rows,renew-rows,renew-rows` models hard disks, with groups of 5, 20 ms between zones
+and free computation. Each server has the shares of four files of 1 GB, in one placement. The clients' ranges take 30% of the disks' time.
 
-| Round | Time | One server's messages | Its disk is busy for |
+| Renewal of rows | Rate per server | Read p99 before, and during it | Ratio; the target is 1.2 |
 |---|---|---|---|
-| Keys | 3.4 s | 18 KB | 0.23 s |
-| Rows | 8.5 s, or 11.6 MB/s | 207 MB | 1.83 s |
+| Without clients | 9.1 MB/s | | |
+| With clients, 4 runs of about 500 reads | 7.7, 8.9, 9.0, 9.0 MB/s | 63 and 71, 66 and 71, 59 and 82, 56 and 79 ms | 1.13, 1.08, **1.39, 1.41** |
 
-At that rate, 2 PB on 600 servers take 6 days. The scenario `renew-rows`, which gives the latency of reads, has not been run to its end.
+So the target is missed, by a mean of 1.25. The median stays at 48 to 50 ms. At 9 MB/s, the 6 TB per server of 2 PB on 600 servers take 8 days, if links and processors keep up.
+
+The cost of keys does not depend on a segment's size. `-run Rebuild/parts -server-bytes 103000000 -scenarios idle-renew-keys,idle-renew-keys,idle-renew-keys` has 515 segments, and a file of 1 GB has two.
+
+| Per server and file of 1 GB; the target is 0.1% | Messages | Disk time |
+|---|---|---|
+| Rows | 52 MB | 490 ms |
+| Keys, first round, which overwrites the block in each share | 2.0 KB, or 0.004% | 7.5 ms, or **1.5%** |
+| Keys, later rounds | 2.1 KB, or 0.004% | 0.8 ms, or **0.17%** |
+
+## The schedule stays off
+
+`-renewals` adds rounds to [the simulation](../../test/simulation/README.md), whose counts of shares are then by generation. SEEDS_SUMMARY
+
+`test/renewal/combinations_test.go` has copies and moves, a takeover with the primary's return, and an upgrade that has not ended. These passed at once. The default did not change, for these reasons:
+
+| Reason | Evidence |
+|---|---|
+| Few seeds | The other episodes have had [2,000](simulation.md#seeds-1-to-2000). No seed combines renewal with liars |
+| A client of 0.4.0 reports corruption during a switch | On a local cluster, its `get -r` of 20 files ran 41 times across 4 rounds. One run failed for all 20 with "no subset of 75 shares is authentic". None returned wrong bytes |
+| The first round would meet those clients | The interval counts from the catalog's start, so the round begins at `end-upgrade`, which precedes the upgrade of clients |
+| It would stall on some healthy clusters | Above 1 million shares per server, and for one scrub interval after a repair from rank k, whose shares are unverified. A seed with the durations of production showed the latter |
+
+A default needs a search of some hundred seeds, and a first round that waits for the labs' upgrade.
 
 ## Open
 
@@ -37,4 +61,3 @@ At that rate, 2 PB on 600 servers take 6 days. The scenario `renew-rows`, which 
 - **A liar is not named.** Leaving out each slot in turn handles one liar. Two in different slots can stall a placement, which the alert reports.
 - **The key table is in memory,** and renewal is refused above 1 million shares per server, which [fill half of it](../reviews/renewal-code.md). A cluster of 2 PB in parts of 0.4.0 must first be rewritten into extents.
 - `--servers` selects the placements that the servers have now. `--retired-disks` covers the earlier ones.
-- The simulator does not renew, because its oracles read stores without a generation. The fault campaign does with `-renewals`.

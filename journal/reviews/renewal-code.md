@@ -60,4 +60,4 @@ What renewal removes was never promised: rolling back more disks used to cost on
 - A server can ask for decisions on any segment once a round or a restore has happened. Above 4 million shares per server, a liar can fill the key tables that way.
 - If a placement's round stalls, case 4 still waits for the routine survey.
 - Rule 14's wait for open findings is not built. The check of the parents stalls such a batch instead.
-- A spare's takeover, copies and a real client of 0.4.0 were only read. No test combines them with renewal.
+- A spare's takeover, copies and a real client of 0.4.0 were only read here. [Tests](../decisions/renewal.md#the-schedule-stays-off) followed.

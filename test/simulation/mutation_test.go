@@ -81,6 +81,10 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("catalog/ordering/table.go", "if a.ticket.LeadershipID != leadershipID ||", "if false && (a.ticket.LeadershipID != leadershipID ||"),
 		mutation.NewEdit("catalog/ordering/table.go", "(a.accesses, position) != nil {", "(a.accesses, position) != nil) {"),
 	}},
+	"child-replaces-parent": {"renewal", 5, `has erased the generation of decision`, []overlay.Edit{
+		mutation.NewEdit("share/generation/decision.go", "state.Blocks = append(state.Blocks, children[index])",
+			"state.Blocks, state.IsOriginalErased = []keytable.Block{children[index]}, true"),
+	}},
 	"purge-asks-no-server": {"purge", 5, `has a share of segment`, []overlay.Edit{
 		mutation.NewEdit("../purge.go", "if !p.isConfirmationCurrent {", "if false {"),
 	}},

@@ -90,6 +90,9 @@ func useTemporaryCache(t *testing.T) {
 }
 
 func TestRewriteResumesAndRefusesALockedVersion(t *testing.T) {
+	if testing.Short() {
+		t.Skip("rewrites a tree six times")
+	}
 	clitest.RunOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
 		const fileCount = 8
 		useTemporaryCache(t)
