@@ -3,8 +3,11 @@ package operations
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -19,6 +22,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
@@ -27,11 +31,18 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
+// hostProblemPattern matches the findings of coset doctor that describe the machine on which the test runs.
+var hostProblemPattern = regexp.MustCompile(`(?m)^(low disk space|slow disk or process): `)
+
 // checkOperateCommands needs the file private/sample.vcf. The tests of fleet changes run the other runbooks with the same grant.
 func checkOperateCommands(o operator) {
 	flag := " " + getLabFlag("on-call")
 	require.Contains(o, o.requireSuccess("status --check"+flag), "shares 18")
-	require.Contains(o, o.requireSuccess("doctor --bundle DIR/support.zip"+flag), "Checked 75 servers")
+	result := devclustertest.RunCommand(o, o.cluster, o.expandLine("doctor --bundle DIR/support.zip"+flag)...)
+	hostProblemCount := len(hostProblemPattern.FindAllString(result.Stdout, -1))
+	require.Contains(o, result.Stdout, fmt.Sprintf("Checked 75 servers; problems: %d\n", hostProblemCount), result.Stderr)
+	require.Equal(o, min(1, hostProblemCount), result.ExitCode, result.Stderr)
+	require.FileExists(o, filepath.Join(o.cluster.GetDirectory(), "support.zip"))
 	for _, line := range []string{
 		"wait-healthy", "can-stop g02s03", "repair limit 100MB", "repair limit 0", "repair show", "scrub", "list-unreadable", "usage",
 		"quota reader 2TiB", "audit-log", "publish-certificates DIR/ca/issued", "certificates --pending", "fetch-config DIR/current.signed",
