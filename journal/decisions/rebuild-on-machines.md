@@ -55,8 +55,21 @@ a user-space tunnel: 1.9 Gbit/s at 22 MB/s. Its 8 cores would allow about 75 MB/
 
 These are below the targets of 80 and 35, but only because this processor is twice as fast as [the earlier one](repair-lanes.md#cpu-time). The ratios miss as before.
 
-Whole processes are worse in a short rebuild. A group plus 2 on 5 groups, 0.76 GB until the cluster is healthy, took 119 and 120 CPU-seconds and 6 million page faults, against 72 and 1.9 million for 790e806 (one run).
-That includes the verification of the two local repairs, which 790e806 does later. The profile has no large avoidable part:
+### A short rebuild on one host
+
+`test/benchmark/main-job.sh` showed a regression: a group plus 2 took 17 to 19 s, and 10 to 12 s at 790e806. These runs have half of its data, 0.76 GB, and last until the cluster is healthy. The host's load varied from 130 to 1,500.
+
+| Design | CPU-seconds | Page faults, millions |
+|---|---|---|
+| 790e806, which verifies later | 72, 77 | 1.9, 1.7 |
+| Windows for 512 MiB | 119, 120, 128 | 6.1, 5.8, 4.8 |
+| The same without the immediate verification | 100 | 3.3 |
+| **Windows for 128 MiB (kept for a cluster on one host)** | 65, 63 | 1.7, 1.9 |
+
+The windows cover round trips and group commits on separate machines. On one host they made 75 processes touch 25 GB for the first time. Windows that grow with the age of a rebuild would help all
+clusters, but would slow the start that already limits short ones; we did not build them. `make bench-disks` is on one host too, so its published rate precedes this change.
+
+The profile with the large windows has no other large avoidable part:
 
 | Share | Work |
 |---|---|
@@ -65,6 +78,15 @@ That includes the verification of the two local repairs, which 790e806 does late
 | 8% | Drawing pads |
 | 6% | Reading shares, and 2% the checks |
 | 9% | Page faults, as part of the rows above |
+
+## Crashes
+
+`go run ./test/benchmark/virtual -run TestCrashes -groups 10` with a crash every 3 s, one run each. The target is a loss of at most a quarter of the rate.
+
+| Rebuild; crashing role | `-server-bytes` | Seconds: without; with | Loss of rate |
+|---|---|---|---|
+| A server; outside dealers | 40000000 | 8.95; 8.94 | None |
+| A group; processing nodes and dealers | 140000000 | 33.5; 35.4 | 5%, [earlier](repair-memory.md#crashes) 23% |
 
 ## The targets
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/planner"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // The windows are fractions of repair.GetJobMemoryLimit.
@@ -32,6 +34,18 @@ const (
 	// Under the operator's limit a job has the bytes of one second. No limit reduces a job below minLimitedJobBytes per share index.
 	minLimitedJobBytes = 96 << 10
 )
+
+// singleHostMemoryLimit sizes the windows of a cluster on one host. It has no round trips to cover, and the first use of the
+// default's memory by all its servers would cost more CPU time than a short rebuild does.
+const singleHostMemoryLimit = 128 << 20
+
+// selectMemoryLimit returns the limit of which the windows of self are fractions. A configuredLimit of 0 selects the default.
+func selectMemoryLimit(config *topology.Config, self topology.ServerID, configuredLimit int) int {
+	if config.CountHostServers(self) == config.CountServers() {
+		return cmp.Or(configuredLimit, singleHostMemoryLimit)
+	}
+	return cmp.Or(configuredLimit, repair.DefaultMemoryLimit)
+}
 
 // window limits the running jobs by the memory of their busiest participant.
 type window struct {

@@ -20,7 +20,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
-	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -113,8 +112,8 @@ func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
 	options.Deadline = cmp.Or(options.Deadline, DefaultDeadline)
-	options.MemoryLimit = cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)
 	self := options.Credentials.GetSelf()
+	options.MemoryLimit = selectMemoryLimit(options.Credentials.GetConfig(), self.Server, options.MemoryLimit)
 	lagStartTimes, _ := lru.New[uint64, time.Time](maxLaggingExtentCount) // It fails only for a length below 1.
 	return &Scheduler{
 		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1),
