@@ -18,6 +18,7 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/bench"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/catalogload"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/server"
@@ -43,7 +44,8 @@ type fleet struct {
 	dataset   bench.Dataset
 }
 
-func runFleet(t *testing.T, measure func(*fleet)) {
+// runFleet models the CPU time of the servers unless processors is nil.
+func runFleet(t *testing.T, processors *catalogload.Processors, measure func(*fleet)) {
 	if !*isMeasured {
 		t.Skip("run 'go run ./test/benchmark/virtual'")
 	}
@@ -54,6 +56,9 @@ func runFleet(t *testing.T, measure func(*fleet)) {
 			disk := harddisk.NewDisk(harddisk.Parameters{SeeksPerSecond: 150, BytesPerSecond: 200e6, CacheBytes: 1 << 30, PageLifetime: time.Hour})
 			f.disks.Store(id, disk)
 			options.FS = &modelledFS{FS: options.FS, disk: disk}
+			if processors != nil {
+				options.Tap = processors.NewTap()
+			}
 		},
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
 		f.Cluster, f.t = cluster, t
@@ -139,7 +144,7 @@ func (f *fleet) runPhase(name string, workload *bench.Workload, load bench.Load)
 
 // TestSmallFiles has 87% reads, of cached shares.
 func TestSmallFiles(t *testing.T) {
-	runFleet(t, func(f *fleet) {
+	runFleet(t, nil, func(f *fleet) {
 		workload := f.newWorkload()
 		for _, name := range []string{"new clients", "continued"} {
 			f.runPhase(name, workload, bench.Load{ReadShare: 0.87, Rate: *operationRate})
@@ -149,7 +154,7 @@ func TestSmallFiles(t *testing.T) {
 
 // TestOverload reads shares that are not cached.
 func TestOverload(t *testing.T) {
-	runFleet(t, func(f *fleet) {
+	runFleet(t, nil, func(f *fleet) {
 		workload := f.newWorkload()
 		f.runPhase("cached", workload, bench.Load{ReadShare: 1, Rate: *operationRate})
 		for _, disk := range f.listDisks() {
