@@ -19,6 +19,8 @@ const holdTimeSmoothing = 32
 // Queue is safe for concurrent use.
 type Queue struct {
 	owner, name string
+	// maxWaiterCount is 0 if only their timeouts limit the waiters.
+	maxWaiterCount int
 
 	mutex                             sync.Mutex
 	slotCount, heldCount, waiterCount int
@@ -39,11 +41,13 @@ type callerQueue struct {
 }
 
 type waiter struct {
-	admitted   chan struct{}
+	// removed is closed when the waiter leaves the queue, with a slot if isAdmitted.
+	removed    chan struct{}
 	isAdmitted bool
 	rank       float64
 	own        *callerQueue
-	element    *list.Element
+	// element is nil after the removal.
+	element *list.Element
 }
 
 // noRank keeps a waiter out of Queue.ranked.
@@ -52,6 +56,13 @@ const noRank = -1
 // New returns a Queue that admits slotCount requests at a time. In errors, owner is what is overloaded and name the plural noun for them.
 func New(owner, name string, slotCount int) *Queue {
 	return &Queue{owner: owner, name: name, slotCount: slotCount, callers: map[string]*callerQueue{}}
+}
+
+// NewBounded is New with at most maxWaiterCount waiters. Beyond that, the caller with the most waiters loses its newest one.
+func NewBounded(owner, name string, slotCount, maxWaiterCount int) *Queue {
+	q := New(owner, name, slotCount)
+	q.maxWaiterCount = maxWaiterCount
+	return q
 }
 
 // Acquire waits for a slot, which the caller must release. It fails with errcode.ErrOverloaded when maxWait has passed or ctx
@@ -67,7 +78,7 @@ func (q *Queue) AcquireByRank(ctx context.Context, caller string, rank float64, 
 	defer q.mutex.Unlock()
 	if q.heldCount < q.slotCount {
 		q.heldCount++
-	} else if ctx.Err() != nil || q.estimateWaitLocked(caller, rank) > maxWait || !q.waitForTurnLocked(ctx, caller, rank, maxWait) {
+	} else if ctx.Err() != nil || q.estimateWaitLocked(caller, rank) > maxWait || !q.reserveWaiterLocked(caller) || !q.waitForTurnLocked(ctx, caller, rank, maxWait) {
 		return nil, errcode.New(errcode.Overloaded, "%s is overloaded: %d %s wait; retry later", q.owner, q.waiterCount, q.name)
 	}
 	startTime := time.Now()
@@ -91,6 +102,29 @@ func (q *Queue) estimateWaitLocked(caller string, rank float64) time.Duration {
 	return time.Duration(min(q.waiterCount, roundCount*len(q.callers))) * q.meanHoldTime / time.Duration(q.slotCount)
 }
 
+// reserveWaiterLocked reports whether caller may add a waiter. In a full queue it evicts one of a caller that has at least 2 more.
+func (q *Queue) reserveWaiterLocked(caller string) bool {
+	if q.maxWaiterCount == 0 || q.waiterCount < q.maxWaiterCount {
+		return true
+	}
+	var longest *callerQueue
+	length := 1
+	if own := q.callers[caller]; own != nil {
+		length += own.waiters.Len()
+	}
+	// The search ends once the callers that remain, with at least one waiter each, cannot have a longer queue.
+	for turn, surplus := q.turns.Front(), q.waiterCount-len(q.callers); surplus >= length; turn = turn.Next() {
+		other := turn.Value.(*callerQueue)
+		if surplus -= other.waiters.Len() - 1; other.waiters.Len() > length {
+			longest, length = other, other.waiters.Len()
+		}
+	}
+	if longest != nil {
+		q.removeWaiterLocked(longest.waiters.Back().Value.(*waiter))
+	}
+	return longest != nil
+}
+
 // waitForTurnLocked unlocks the mutex meanwhile, and reports whether the request got a slot.
 func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, rank float64, maxWait time.Duration) bool {
 	own := q.callers[caller]
@@ -98,18 +132,18 @@ func (q *Queue) waitForTurnLocked(ctx context.Context, caller string, rank float
 		own = &callerQueue{caller: caller}
 		own.turn, q.callers[caller] = q.turns.PushBack(own), own
 	}
-	request := &waiter{admitted: make(chan struct{}), rank: rank, own: own}
+	request := &waiter{removed: make(chan struct{}), rank: rank, own: own}
 	if request.element = own.waiters.PushBack(request); rank != noRank {
 		q.ranked = slices.Insert(q.ranked, q.findRankLocked(rank), request)
 	}
 	q.waiterCount++
 	q.mutex.Unlock()
 	select {
-	case <-request.admitted:
+	case <-request.removed:
 	case <-time.After(maxWait):
 	case <-ctx.Done():
 	}
-	if q.mutex.Lock(); !request.isAdmitted {
+	if q.mutex.Lock(); request.element != nil {
 		q.removeWaiterLocked(request)
 	}
 	return request.isAdmitted
@@ -125,6 +159,8 @@ func (q *Queue) removeWaiterLocked(request *waiter) {
 		q.turns.Remove(own.turn)
 		delete(q.callers, own.caller)
 	}
+	request.element = nil
+	close(request.removed)
 }
 
 // SetSlotCount changes the number of slots, which must be positive. Requests above it keep theirs until they release them.
@@ -154,6 +190,5 @@ func (q *Queue) admitWaitersLocked() {
 		}
 		q.removeWaiterLocked(request)
 		request.isAdmitted = true
-		close(request.admitted)
 	}
 }

@@ -19,15 +19,51 @@ const (
 	maxLeaderlessWait = 100 * time.Millisecond
 )
 
-// admission holds the queues of the labs' requests. Those of servers pass them, so that no overload stops repair or the controller.
-type admission struct{ lookups, queries, mutations *fairqueue.Queue }
+// The sizes of the entry queues. At 32 KiB per request, the labs' two take 196 MiB of the transport's request memory. That of the
+// servers takes 32 MiB, which is half of what the transport reserves for servers by default, and leaves the rest to Raft and the reports.
+const (
+	// labRequestSlotCount is the leaderless lookups of 2 s at 2,660 operations per second, so that a stall of the disk refuses none.
+	labRequestSlotCount = 4096
+	// labQuerySlotCount bounds the waiters for ReadIndex, which compete for Raft's mutex, and the copies of their audit records.
+	labQuerySlotCount    = 128
+	maxLabWaiterCount    = 1024
+	serverQuerySlotCount = 512
+	maxServerWaiterCount = 512
+)
+
+// entryQueues bound the requests of a class of endpoints, from before their first wait until their reply. A nil queue admits all.
+type entryQueues struct{ labs, servers *fairqueue.Queue }
+
+func (e entryQueues) admitPeer(ctx context.Context, peer *identity.Peer) (release func(), err error) {
+	queue := e.labs
+	if peer.IsServer() {
+		queue = e.servers
+	}
+	if queue == nil {
+		return func() {}, nil
+	}
+	return queue.Acquire(ctx, peer.Name, maxAdmissionWait)
+}
+
+// admission holds the queues of a voter. No request of a server waits behind a lab's, so no overload stops repair or the controller.
+type admission struct {
+	// queryEntry is for the endpoints that always use ReadIndex, and requestEntry for the others.
+	queryEntry, requestEntry entryQueues
+	// A lab's request holds a slot of lookups or queries while it reads the database, and one of mutations during its proposal.
+	lookups, queries, mutations *fairqueue.Queue
+}
 
 func newAdmission() admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return admission{
-		lookups:   fairqueue.New("the catalog", "lookups", max(minLookupSlotCount, processorCount)),
-		queries:   fairqueue.New("the catalog", "queries", max(2, processorCount-1)),
-		mutations: fairqueue.New("the catalog", "mutations", mutationSlotCount),
+		queryEntry: entryQueues{
+			labs:    fairqueue.NewBounded("the catalog", "queries", labQuerySlotCount, maxLabWaiterCount),
+			servers: fairqueue.NewBounded("the catalog", "queries of servers", serverQuerySlotCount, maxServerWaiterCount),
+		},
+		requestEntry: entryQueues{labs: fairqueue.NewBounded("the catalog", "requests", labRequestSlotCount, maxLabWaiterCount)},
+		lookups:      fairqueue.New("the catalog", "lookups", max(minLookupSlotCount, processorCount)),
+		queries:      fairqueue.New("the catalog", "queries", max(2, processorCount-1)),
+		mutations:    fairqueue.New("the catalog", "mutations", mutationSlotCount),
 	}
 }
 

@@ -18,6 +18,11 @@ var errNotServing = errcode.New(errcode.NotLeader, "this server cannot serve the
 
 func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+	registerInQueue(s, s.admission.requestEntry, endpoint, handler)
+}
+
+func registerInQueue[Request, Value any](s *Service, entry entryQueues, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
 	handler = withGrants(s, handler)
 	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		value, err := handler(withLab(ctx, peer), peer, request)
@@ -26,14 +31,19 @@ func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 		}
 		return value, err
 	}
-	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, endpoint, auditedHandler))
+	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, entry, endpoint, auditedHandler))
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a
 // reply without a value, which tells the client that nothing was executed. A caller that follows a later catalog gets that too.
-func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+func newReplyHandler[Request, Value any](s *Service, entry entryQueues, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) transport.Handler {
 	serve := endpoint.NewHandler(func(ctx context.Context, peer *identity.Peer, request *Request) (*catalog.Reply[Value], error) {
+		release, err := entry.admitPeer(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 		value, err := handler(ctx, peer, request)
 		if err != nil && errcode.GetCode(err) != errcode.NotLeader {
 			return nil, err
@@ -64,7 +74,7 @@ func newReplyHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 // registerQuery registers a linearizable read. authorize also validates the request.
 func registerQuery[Request, Value any](s *Service, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	authorize func(*identity.Peer, *Request) error, query func(*queries.View, *identity.Peer, *Request) (*Value, error)) {
-	registerHandler(s, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
+	registerInQueue(s, s.admission.queryEntry, endpoint, func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		if err := authorize(peer, request); err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.BucketHintEndpoint, s.handleBucketHint)
 	catalog.RecordCopyEndpoint.Handle(s.options.Server, s.handleRecordCopy)
 	registerHandler(s, catalog.PositionEndpoint, s.handlePosition)
-	registerHandler(s, catalog.LookupEndpoint, s.handleLookup)
+	registerInQueue(s, s.admission.queryEntry, catalog.LookupEndpoint, s.handleLookup)
 	s.registerStampedLookup()
 	s.registerPartPages()
 	s.registerRecentReplacement()

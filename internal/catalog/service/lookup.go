@@ -58,7 +58,7 @@ const (
 
 // registerStampedLookup serves lookups on the read loop while they are fast, which saves thread wake-ups.
 func (s *Service) registerStampedLookup() {
-	handler := newReplyHandler(s, catalog.StampedLookupEndpoint, withGrants(s, s.handleStampedLookup))
+	handler := newReplyHandler(s, s.admission.requestEntry, catalog.StampedLookupEndpoint, withGrants(s, s.handleStampedLookup))
 	// With this context, a lookup fails without an effect instead of waiting for an unapplied write, its admission or a sync.
 	expired, cancel := context.WithCancel(context.Background())
 	cancel()

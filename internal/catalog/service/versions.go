@@ -121,7 +121,8 @@ func (s *Service) registerChangeQueries() {
 		func(view *queries.View, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
 			return changefeed.ReadPage(s.grants.NewDecision(view), peer, request)
 		})
-	registerHandler(s, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
+	// A watch would hold its slot for the whole long poll.
+	registerInQueue(s, entryQueues{}, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
 		if s.controller.Load() != nil {
 			return nil, errNotServing
 		}
