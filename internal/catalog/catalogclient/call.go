@@ -66,6 +66,7 @@ type call[Request, Value any] struct {
 	pending    []topology.ServerID // the servers with an attempt in flight
 	results    chan attemptResult[Value]
 	roundCount int
+	pacer      attemptPacer
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
@@ -83,6 +84,8 @@ type attemptResult[Value any] struct {
 	server topology.ServerID
 	reply  *catalog.Reply[Value]
 	err    error
+	// duration includes the dial.
+	duration time.Duration
 }
 
 // isAnswer reports whether the server has executed or refused the request.
@@ -105,6 +108,7 @@ func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], 
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	var backoff wait.Backoff
+	c.pacer = attemptPacer{silenceStart: time.Now()}
 	c.candidates = slices.Concat(c.candidates, c.client.listCandidates(c.route))
 	for startCount := c.countMissingAttempts(); ctx.Err() == nil; {
 		isRoundOver := startCount > 0 && !c.startAttempt(ctx)
@@ -113,9 +117,9 @@ func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], 
 		}
 		startCount = 1
 		if isRoundOver {
-			timer.Reset(backoff.GetNextDelay(maxRetryDelay))
+			timer.Reset(max(backoff.GetNextDelay(maxRetryDelay), c.pacer.getMinDelay()))
 		} else {
-			timer.Reset(c.getHedgeDelay())
+			timer.Reset(max(c.getHedgeDelay(), c.pacer.getMinDelay()))
 		}
 		select {
 		case result := <-c.results:
@@ -123,7 +127,9 @@ func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], 
 				c.executors = append(c.executors, result.server)
 				return result.reply, err
 			}
-			if c.query != nil && result.isAnswer() {
+			if !c.pacer.recordResult(result.err, result.duration) {
+				startCount = 0
+			} else if c.query != nil && result.isAnswer() {
 				startCount = c.countMissingAttempts()
 			}
 		case <-timer.C:
@@ -191,7 +197,7 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 		if err == nil && reply.Value != nil {
 			c.client.latencies.addSample(c.endpoint.Method, time.Since(startTime))
 		}
-		c.results <- attemptResult[Value]{server, reply, err}
+		c.results <- attemptResult[Value]{server, reply, err, time.Since(startTime)}
 	}()
 	return true
 }

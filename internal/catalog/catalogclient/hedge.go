@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -48,6 +49,33 @@ func (c *call[Request, Value]) getHedgeDelay() time.Duration {
 		return hedgeDelay
 	}
 	return c.client.latencies.getHedgeDelay(c.endpoint.Method)
+}
+
+// attemptPacer spaces the attempts of one call while all voters are slow or overloaded, because each attempt then slows them further.
+// It needs no earlier call, so it works for a new client. A prompt reply of any voter restores the usual delays, as during an election.
+type attemptPacer struct {
+	// silenceStart is the start of the call or of the last attempt with a reply, or the end of a later failed attempt.
+	silenceStart time.Time
+	refusalCount int
+}
+
+// recordResult reports whether the next attempt may start at once. It may after one refusal for overload, which can be a lie.
+func (p *attemptPacer) recordResult(err error, duration time.Duration) bool {
+	switch {
+	case errcode.GetCode(err) == errcode.Overloaded:
+		p.refusalCount++
+		return p.refusalCount < agreeingVoterCount
+	case err != nil:
+		p.silenceStart = time.Now()
+	case time.Since(p.silenceStart) > duration:
+		p.silenceStart = time.Now().Add(-duration)
+	}
+	return true
+}
+
+// getMinDelay returns half of the silence, so that the number of attempts grows with the logarithm of the voters' latency.
+func (p *attemptPacer) getMinDelay() time.Duration {
+	return min(time.Since(p.silenceStart)/2, maxHedgeDelay)
 }
 
 // moveLeaderToEnd spares the leader, which is the busiest voter, the queries that the others can answer.
