@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -55,14 +56,35 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 }
 
 func (c *Client) findVersion(ctx context.Context, request *catalog.LookupRequest) (*catalog.Version, error) {
-	if request.Version == nil {
-		stamped := catalog.StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
-		if version, code, isDecided := (&leaderlessLookup{client: c, request: stamped}).run(ctx); isDecided && code != errcode.OK {
-			return nil, catalog.NewLookupError(code, request.Bucket, request.Key)
-		} else if isDecided {
-			return version, nil
+	if request.Version != nil {
+		return c.queryVersion(ctx, request)
+	}
+	stamped := catalog.StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
+	lookup := &leaderlessLookup{client: c, request: stamped}
+	version, code, isDecided := lookup.run(ctx)
+	if !isDecided {
+		// Overloaded voters refuse the fallback, but still answer the requests that they have. The first decision counts.
+		queryContext, cancel := context.WithCancel(ctx)
+		var lateDecision sync.WaitGroup
+		lateDecision.Go(func() {
+			if version, code, isDecided = lookup.waitForLateDecision(queryContext); isDecided {
+				cancel()
+			}
+		})
+		queried, err := c.queryVersion(queryContext, request)
+		cancel()
+		if lateDecision.Wait(); !isDecided {
+			return queried, err
 		}
 	}
+	if code != errcode.OK {
+		return nil, catalog.NewLookupError(code, request.Bucket, request.Key)
+	}
+	return version, nil
+}
+
+// queryVersion is the lookup with ReadIndex.
+func (c *Client) queryVersion(ctx context.Context, request *catalog.LookupRequest) (*catalog.Version, error) {
 	return queryVoters(ctx, c, catalog.LookupEndpoint, request, func(versions []*catalog.Version) *catalog.Version {
 		return findEqualValue(slices.DeleteFunc(versions, func(version *catalog.Version) bool { return !request.IsAnsweredBy(version) }))
 	})

@@ -19,8 +19,8 @@ const (
 	minLookupHedgeDelay = 5 * time.Millisecond
 	// spareVoterCount is the number of slow or lying voters that delay no lookup.
 	spareVoterCount = 2
-	// A lookup falls back to ReadIndex leaderlessTimeout after its second answer, or twice the time of that answer. The fallback needs
-	// two voters too, and would add to their overload, so with fewer replies a connected client waits for up to maxReplyWait.
+	// A lookup falls back to ReadIndex leaderlessTimeout after its last answer, or twice the time of that answer. The fallback needs
+	// two voters too, and would add to their overload, so with fewer replies the lookup waits for up to maxReplyWait.
 	leaderlessTimeout = 500 * time.Millisecond
 	maxReplyWait      = 4 * time.Second
 	// refusalLifetime is how long a versionRefusal makes its voter a suspect.
@@ -39,10 +39,11 @@ type leaderlessLookup struct {
 	client  *Client
 	request catalog.StampedLookupRequest
 
-	body         []byte
-	unasked      []topology.ServerID
-	done         chan *transport.Call
-	pendingCount int
+	body []byte
+	// voters are those that the client knew at the start.
+	voters, unasked []topology.ServerID
+	done            chan *transport.Call
+	pendingCount    int
 	// replyCount counts the answers and refusals of voters that were reached.
 	replyCount, answerCount int
 	// observeVersion is that of WithVersionObserver, until it has been called.
@@ -55,6 +56,8 @@ type leaderlessLookup struct {
 	versions []*catalog.Version
 	// isVersionLate means that the voter asked for the segments has failed or is slow.
 	isVersionLate, hasRepeatedVersionRequest bool
+	// hasOutdatedVoters means that an answer names a membership of which voters contains no quorum.
+	hasOutdatedVoters bool
 }
 
 // Values of transport.Call.Tag.
@@ -81,7 +84,7 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 	startTime, timeout := time.Now(), time.NewTimer(leaderlessTimeout)
 	defer timeout.Stop()
 	l.observeVersion, _ = ctx.Value(versionObserverKey{}).(func(*catalog.Version))
-	voters := l.client.getVoters()
+	l.voters = l.client.getVoters()
 	l.body, l.unasked = l.client.encodeRequestBody(ctx), l.client.listVotersNearestFirst()
 	l.done = make(chan *transport.Call, len(l.unasked)+3)
 	quorumSize := quorum.GetSize(len(l.unasked))
@@ -113,12 +116,11 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 			l.pendingCount--
 			if !l.recordAnswer(call) {
 				l.askVoters(1, digestOnlyTag)
-			} else if l.answerCount++; l.answerCount == agreeingVoterCount {
+			} else if l.answerCount++; l.answerCount >= agreeingVoterCount {
 				timeout.Reset(max(leaderlessTimeout, 2*time.Since(startTime)))
 			}
 		case <-timeout.C:
-			// A new client's voters may have been replaced, and it needs the time of its dials to find the current ones.
-			if connectedCount < quorumSize || l.replyCount >= agreeingVoterCount || time.Since(startTime) >= maxReplyWait || !slices.Equal(voters, l.client.getVoters()) {
+			if l.replyCount >= agreeingVoterCount || time.Since(startTime) >= maxReplyWait || !l.canReachQuorumOf(l.client.getVoters()) {
 				return nil, errcode.Unavailable, false
 			}
 			l.client.startRefresh(0) // The voters may have been replaced.
@@ -146,11 +148,40 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 		}
 		// A quorum has replied without a decision, as during a change of voters, and the others have had
 		// their time. They may be dead, so ReadIndex is quicker than waiting for them.
-		if l.agreeingVoters == nil && expiryCount > 1 && l.replyCount >= quorumSize {
+		if l.agreeingVoters == nil && (expiryCount > 1 && l.replyCount >= quorumSize || l.hasOutdatedVoters) {
 			return nil, errcode.Unavailable, false
 		}
 	}
 	return nil, errcode.Unavailable, false
+}
+
+// waitForLateDecision continues a run that has ended without a decision, while calls are pending and ctx lasts.
+func (l *leaderlessLookup) waitForLateDecision(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
+	l.observeVersion = nil // This is not the caller's goroutine.
+	for l.pendingCount > 0 {
+		select {
+		case call := <-l.done:
+			l.pendingCount--
+			l.recordAnswer(call)
+		case <-ctx.Done():
+			return nil, errcode.Unavailable, false
+		}
+		if version, isResolved := l.resolveDecision(); isResolved {
+			return version, l.decision.code, true
+		}
+	}
+	return nil, errcode.Unavailable, false
+}
+
+// canReachQuorumOf reports whether l.voters contains a quorum of membership.
+func (l *leaderlessLookup) canReachQuorumOf(membership []topology.ServerID) bool {
+	knownCount := 0
+	for _, voter := range membership {
+		if slices.Contains(l.voters, voter) {
+			knownCount++
+		}
+	}
+	return knownCount >= quorum.GetSize(len(membership))
 }
 
 // askVoters sends the request to up to count more voters.
@@ -200,6 +231,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 		}
 	}
 	if l.agreeingVoters == nil {
+		l.hasOutdatedVoters = l.hasOutdatedVoters || !l.canReachQuorumOf(quorum.ListServers(reply.Value.Stamp.Voters))
 		outcome, voterCount := lookupOutcome{reply.Value.Code, reply.Value.Digest}, len(l.client.credentials.GetConfig().InitialVoters)
 		l.decision, l.agreeingVoters = l.answers.Add(call.Server, reply.Value.Stamp, outcome, voterCount)
 	}
