@@ -21,8 +21,10 @@ const (
 	hedgeDelay = 150 * time.Millisecond
 	// attemptTimeout ends an attempt, so that its server can be tried again.
 	attemptTimeout = 10 * time.Second
-	// backgroundRefreshTimeout bounds a fetch of the map that has no caller's context.
+	// backgroundRefreshTimeout bounds a fetch of the map that has no caller's context. After one that has timed out, the next gets
+	// extendedRefreshTimeout, because slow voters would otherwise answer only requests that have been cancelled.
 	backgroundRefreshTimeout = 3 * time.Second
+	extendedRefreshTimeout   = attemptTimeout
 	// maxRetryDelay bounds the backoff between two rounds over the servers.
 	maxRetryDelay = 350 * time.Millisecond
 	// suspectTimeout is how long a server may leave calls unanswered before others are preferred.

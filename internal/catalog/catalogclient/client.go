@@ -39,7 +39,9 @@ type Client struct {
 	// mutex serializes changes of clusterMap, refresh and ticket.
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
-	ticket  catalog.Ticket
+	// hasRefreshTimedOut describes the last refresh.
+	hasRefreshTimedOut bool
+	ticket             catalog.Ticket
 	// ticketTime is when a ticket last arrived or was requested. ticketFetch is closed when that request ends, and is nil if there is none.
 	ticketTime  time.Time
 	ticketFetch chan struct{}

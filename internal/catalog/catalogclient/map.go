@@ -237,12 +237,16 @@ func (c *Client) startRefresh(minimumVersion uint64) *mapRefresh {
 	}
 	refresh := &mapRefresh{done: make(chan struct{})}
 	c.refresh = refresh
+	timeout := backgroundRefreshTimeout
+	if c.hasRefreshTimedOut && minimumVersion == 0 { // A search for minimumVersion also times out if there is no such map.
+		timeout = extendedRefreshTimeout
+	}
 	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), backgroundRefreshTimeout)
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
 		defer cancel()
 		_, refresh.err = c.fetchMap(ctx, minimumVersion)
 		c.mutex.Lock()
-		c.refresh = nil
+		c.refresh, c.hasRefreshTimedOut = nil, ctx.Err() != nil
 		c.mutex.Unlock()
 		close(refresh.done)
 	}()
