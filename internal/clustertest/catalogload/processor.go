@@ -22,10 +22,12 @@ type Processors struct {
 	requestCounts map[transport.Method]int
 }
 
-// NewTap returns the Tap of one server with one core. Each received request waits for that core on its connection's read loop.
+// NewTap returns the Tap of one server with one core. The read loops of its connections wait for that core in arrival order, and
+// then handle all requests that they have received.
 func (p *Processors) NewTap() transport.Tap {
 	var idleTime time.Time
-	connectedPeers := map[*identity.Peer]bool{}
+	// wakeTimes holds, for each connection, when its read loop last got the core.
+	wakeTimes := map[*identity.Peer]time.Time{}
 	return func(event transport.TapEvent) {
 		if event.IsOutgoing || event.IsResponse {
 			return
@@ -35,18 +37,21 @@ func (p *Processors) NewTap() transport.Tap {
 			p.requestCounts = map[transport.Method]int{}
 		}
 		p.requestCounts[event.Method]++
-		cost := p.RequestCost
-		if event.Method>>8 != catalog.MapEndpoint.Method>>8 {
+		cost, wakeTime := p.RequestCost, wakeTimes[event.Peer]
+		switch {
+		case event.Method>>8 != catalog.MapEndpoint.Method>>8:
 			cost = 0
-		} else if event.Peer.IsServer() {
+		case event.Peer.IsServer():
 			cost *= 2
-		} else if !connectedPeers[event.Peer] {
-			cost, connectedPeers[event.Peer] = cost*(1+handshakeCostFactor), true
+		case wakeTime.IsZero():
+			cost *= 1 + handshakeCostFactor
 		}
-		delay := max(0, time.Until(idleTime)) + cost
-		idleTime = time.Now().Add(delay)
+		idleTime = time.Now().Add(max(0, time.Until(idleTime)) + cost)
+		if time.Now().After(wakeTime) {
+			wakeTime, wakeTimes[event.Peer] = idleTime, idleTime
+		}
 		p.mutex.Unlock()
-		time.Sleep(delay)
+		time.Sleep(time.Until(wakeTime))
 	}
 }
 

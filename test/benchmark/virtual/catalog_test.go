@@ -25,7 +25,6 @@ func TestCatalogBurst(t *testing.T) {
 	processors := &catalogload.Processors{RequestCost: *requestCost}
 	runFleet(t, processors, func(f *fleet) {
 		load := catalogload.New(f.t, f.Cluster, *clientCount)
-		f.t.Log("the keys are committed")
 		for text := range strings.SplitSeq(*catalogRates, ",") {
 			rate, err := strconv.ParseFloat(text, 64)
 			require.NoError(f.t, err)
