@@ -22,9 +22,10 @@ var (
 
 // TestCatalogBurst offers only lookups and commits, from -clients new labs.
 func TestCatalogBurst(t *testing.T) {
-	processors := &catalogload.Processors{RequestCost: *requestCost}
+	processors := new(catalogload.Processors)
 	runFleet(t, processors, func(f *fleet) {
 		load := catalogload.New(f.t, f.Cluster, *clientCount)
+		processors.SetRequestCost(*requestCost)
 		for text := range strings.SplitSeq(*catalogRates, ",") {
 			rate, err := strconv.ParseFloat(text, 64)
 			require.NoError(f.t, err)

@@ -57,7 +57,7 @@ func runFleet(t *testing.T, processors *catalogload.Processors, measure func(*fl
 			f.disks.Store(id, disk)
 			options.FS = &modelledFS{FS: options.FS, disk: disk}
 			if processors != nil {
-				options.Tap = processors.NewTap()
+				processors.AttachCore(options)
 			}
 		},
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
