@@ -59,6 +59,31 @@ func TestOverloadByOneCallerKeepsTheGoodputAndDelaysNoOther(t *testing.T) {
 	})
 }
 
+func TestFullQueueEvictsFromTheCallerWithTheMostWaiters(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := NewBounded("the test", "requests", 1, 4)
+		release, err := q.Acquire(t.Context(), "first", maxWait)
+		require.NoError(t, err)
+		callers := []string{"light", "heavy", "heavy", "heavy", "heavy", "second", "light", "third", "fourth"}
+		isAdmitted := make([]bool, len(callers))
+		var requests sync.WaitGroup
+		for index, caller := range callers {
+			requests.Go(func() {
+				waitTime, err := runRequest(t.Context(), q, caller)
+				if isAdmitted[index] = err == nil; err != nil {
+					assert.ErrorIs(t, err, errcode.ErrOverloaded)
+					assert.Zero(t, waitTime)
+				}
+			})
+			synctest.Wait()
+		}
+		release()
+		requests.Wait()
+		require.Equal(t, []bool{true, true, false, false, false, true, false, true, false}, isAdmitted)
+		require.Empty(t, q.callers)
+	})
+}
+
 func TestCancelledWaiterTakesNoSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := New("the test", "requests", 1)

@@ -1,6 +1,7 @@
 package catalogclient_test
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -11,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -28,6 +30,8 @@ type delayedVoters struct {
 	leader   *topology.ServerID
 	// isChanging gives each answer another last sequence.
 	isChanging bool
+	// refusal, if set, replaces each answer.
+	refusal error
 	// asked holds the voter of each request of the current listing.
 	asked []topology.ServerID
 }
@@ -40,13 +44,13 @@ func startDelayedVoters(t *testing.T) *delayedVoters {
 		catalog.IndexEndpoint.Handle(server, func(ctx context.Context, _ *identity.Peer, _ *catalog.IndexRequest) (*catalog.Reply[catalog.IndexPage], error) {
 			v.mutex.Lock()
 			v.asked = append(v.asked, voter)
-			delay, leader := v.getDelay(voter), v.leader
+			delay, leader, refusal := v.getDelay(voter), v.leader, v.refusal
 			page := new(catalog.IndexPage)
 			if v.isChanging {
 				page.Totals.LastSequence = uint64(len(v.asked))
 			}
 			v.mutex.Unlock()
-			return &catalog.Reply[catalog.IndexPage]{Value: page, Leader: leader}, wait.Sleep(ctx, delay)
+			return &catalog.Reply[catalog.IndexPage]{Value: page, Leader: leader}, cmp.Or(wait.Sleep(ctx, delay), refusal)
 		})
 	}
 	credentials := identities.NewAdministratorCredentials()
@@ -85,6 +89,22 @@ func TestQueryThatIsSlowOnEveryVoterRunsOnTwo(t *testing.T) {
 			})
 			require.Less(t, duration, 200*time.Millisecond)
 		}
+	})
+}
+
+func TestQueryThatEveryVoterRefusesBacksOff(t *testing.T) {
+	clustertest.RunBubble(t, func(t *testing.T) {
+		const overloadDuration = 20 * time.Second
+		voters := startDelayedVoters(t)
+		voters.refusal = errcode.ErrOverloaded
+		time.AfterFunc(overloadDuration, func() {
+			voters.mutex.Lock()
+			defer voters.mutex.Unlock()
+			voters.refusal = nil
+		})
+		asked, duration := voters.runListing(t, nil, func(topology.ServerID) time.Duration { return time.Millisecond })
+		require.Less(t, len(asked), 25)
+		require.Less(t, duration, overloadDuration+5*time.Second)
 	})
 }
 

@@ -2,6 +2,7 @@ package catalogload
 
 import (
 	"net"
+	"os"
 	"sync"
 	"time"
 
@@ -12,8 +13,12 @@ import (
 	"github.com/tinmoor/coset/internal/transport/rawtcp"
 )
 
-// handshakeCostFactor is the CPU time of a handshake, as a multiple of that of a request.
-const handshakeCostFactor = 10
+const (
+	// handshakeCostFactor is the CPU time of a handshake, as a multiple of that of a request.
+	handshakeCostFactor = 10
+	// maxHandshakeWait is that of package transport.
+	maxHandshakeWait = 8 * time.Second
+)
 
 // Processors models the CPU time of servers, which virtual time lacks. It is safe for concurrent use.
 type Processors struct {
@@ -38,17 +43,18 @@ func (p *Processors) TakeRequestCounts() (counts map[transport.Method]int) {
 	return counts
 }
 
-// AttachCore gives the server of options one core. Handshakes and read loops, including those of Raft, wait for it in arrival order.
+// AttachCore gives the server of options one core. One handshake and all read loops, including those of Raft, wait for it in arrival order.
 func (p *Processors) AttachCore(options *server.Options) {
-	c := &core{Listener: options.Listener, processors: p, wakeTimes: map[*identity.Peer]time.Time{}}
+	c := &core{Listener: options.Listener, processors: p, handshakeSlot: make(chan struct{}, 1), wakeTimes: map[*identity.Peer]time.Time{}}
 	options.Listener, options.Tap = c, c.waitForRequest
 }
 
 // core is guarded by the mutex of processors.
 type core struct {
 	net.Listener
-	processors *Processors
-	idleTime   time.Time
+	processors    *Processors
+	handshakeSlot chan struct{}
+	idleTime      time.Time
 	// wakeTimes holds, for each connection, when its read loop last got the core.
 	wakeTimes map[*identity.Peer]time.Time
 }
@@ -88,19 +94,33 @@ func (c *core) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.processors.mutex.Lock()
-	defer c.processors.mutex.Unlock()
-	return &delayedConn{Conn: conn, TryWriter: conn.(rawtcp.TryWriter), handshakeTime: c.addWorkLocked(handshakeCostFactor)}, nil
+	return &delayedConn{Conn: conn, TryWriter: conn.(rawtcp.TryWriter), waitForHandshake: sync.OnceValue(c.waitForHandshake)}, nil
 }
 
-// delayedConn reads nothing before handshakeTime.
+func (c *core) waitForHandshake() error {
+	select {
+	case c.handshakeSlot <- struct{}{}:
+	case <-time.After(maxHandshakeWait):
+		return os.ErrDeadlineExceeded
+	}
+	c.processors.mutex.Lock()
+	endTime := c.addWorkLocked(handshakeCostFactor)
+	c.processors.mutex.Unlock()
+	time.Sleep(time.Until(endTime))
+	<-c.handshakeSlot
+	return nil
+}
+
+// delayedConn reads nothing before the core has computed its handshake.
 type delayedConn struct {
 	net.Conn
 	rawtcp.TryWriter
-	handshakeTime time.Time
+	waitForHandshake func() error
 }
 
 func (c *delayedConn) Read(destination []byte) (int, error) {
-	time.Sleep(time.Until(c.handshakeTime))
+	if err := c.waitForHandshake(); err != nil {
+		return 0, err
+	}
 	return c.Conn.Read(destination)
 }

@@ -1,0 +1,85 @@
+package catalog_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/catalogload"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
+)
+
+// The handshakes of the labs take each voter's core for 3 s, and their requests then use a quarter of it.
+func TestBurstOfNewLabsDoesNotMultiplyTheirRequests(t *testing.T) {
+	t.Parallel()
+	const labCount, rate, requestCost = 100, 80, 3 * time.Millisecond
+	processors := new(catalogload.Processors)
+	clustertest.Run(t, clustertest.Options{
+		ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) { processors.AttachCore(options) },
+	}, func(t *testing.T, cluster *clustertest.Cluster) {
+		cluster.SetZoneLinks(memnet.Link{Delay: 10 * time.Millisecond})
+		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: 15 * time.Millisecond}, clustertest.FormatTargets(listVoters(t, cluster)...)...)
+		load := catalogload.New(t, cluster, labCount)
+		processors.SetRequestCost(requestCost)
+		processors.TakeRequestCounts()
+		result := load.Run(rate, 6*time.Second)
+		counts := processors.TakeRequestCounts()
+		fallbackCount := counts[catalog.LookupEndpoint.Method] + counts[catalog.RecordCopyEndpoint.Method]
+		t.Logf("%+v, with %d requests for lookups with ReadIndex", result, fallbackCount)
+		assert.Zero(t, result.FailureCount)
+		assert.Less(t, fallbackCount, 5*result.OperationCount)
+		assert.Less(t, load.Run(rate, 2*time.Second).P50, 200*time.Millisecond)
+	})
+}
+
+func TestVoterRefusesQueriesBeyondItsBoundAndServesOtherCallers(t *testing.T) {
+	t.Parallel()
+	const queryCount, maxHeldCount = 2000, 128 + 1024
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		follower := findFollower(t, cluster)
+		zone := &cluster.GetConfig().FindGroup(follower.Group).Zone
+		heavy, light := cluster.NewLab(clustertest.LabOptions{Zone: zone}).OpenSession(), cluster.NewLab(clustertest.LabOptions{Zone: zone}).OpenSession()
+		queryBucket := func(client *transport.Client) error {
+			reply, err := catalog.BucketEndpoint.Call(t.Context(), client, follower, &catalog.BucketReference{Name: clustertest.Bucket})
+			if err == nil && reply.Value == nil {
+				return errcode.ErrNotLeader
+			}
+			return err
+		}
+		require.NoError(t, queryBucket(heavy.Transport))
+		cluster.SetZoneLinks(memnet.Link{Delay: 100 * time.Millisecond}) // ReadIndex takes at least 200 ms.
+
+		var queries sync.WaitGroup
+		var refusalCount atomic.Int64
+		for range queryCount {
+			queries.Go(func() {
+				if err := queryBucket(heavy.Transport); err != nil && assert.ErrorIs(t, err, errcode.ErrOverloaded) {
+					refusalCount.Add(1)
+				}
+			})
+		}
+		time.Sleep(50 * time.Millisecond)
+		assert.EqualValues(t, queryCount-maxHeldCount, refusalCount.Load())
+		queries.Go(func() {
+			peer := cluster.GetServer(topology.ServerID{Group: follower.Group, Slot: 9}).TransportClient
+			_, err := catalog.IndexEndpoint.Call(t.Context(), peer, follower, &catalog.IndexRequest{Placement: 1})
+			assert.NoError(t, err)
+		})
+		startTime := time.Now()
+		assert.NoError(t, queryBucket(light.Transport))
+		assert.Less(t, time.Since(startTime), 1500*time.Millisecond)
+		queries.Wait()
+	})
+}
