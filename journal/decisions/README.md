@@ -5,6 +5,7 @@
 - [At most one catalog: arbiter groups and applied machines](arbiter-groups.md)
 - [Repair on a link that readers keep busy](busy-links.md)
 - [The catalog's lineage](catalog-lineage.md)
+- [The catalog under a burst of new clients](catalog-overload.md)
 - [Catalog requests: retries, lookups and moves](catalog-requests.md)
 - [A catalog of 50 million entries](catalog-scale.md)
 - [Certificates without delivery](certificate-renewal.md)

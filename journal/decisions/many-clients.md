@@ -63,7 +63,7 @@ That run preceded the brief status and the later fallback. 20 million entries we
 
 At first a new client, too, waited for two replies before it fell back to ReadIndex. With four groups drained and a round trip of 400 ms, 23 to 58 of 100 lookups then exceeded a
 timeout of 2 s, against none before. Asking more voters for the version did not help, nor did waiting for the hedged ones. A client without connections to a quorum therefore falls back after 500 ms
-again, and none of 300 lookups failed. What that adds to a burst of new clients is not measured.
+again, and none of 300 lookups failed. That [multiplied the requests of a burst](catalog-overload.md), and has been replaced.
 
 ## The roofline of 2,660 operations per second
 

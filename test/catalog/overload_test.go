@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/catalogload"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
@@ -21,16 +23,26 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-// The handshakes of the labs take each voter's core for 3 s, and their requests then use a quarter of it.
-func TestBurstOfNewLabsDoesNotMultiplyTheirRequests(t *testing.T) {
-	t.Parallel()
-	const labCount, rate, requestCost = 100, 80, 3 * time.Millisecond
+// runWithModelledCores gives each server one core, and the voters slow syncs. Zones are 20 ms apart.
+func runWithModelledCores(t *testing.T, test func(*testing.T, *clustertest.Cluster, *catalogload.Processors)) {
+	if testing.Short() {
+		t.Skip("takes a CPU-minute under the race detector")
+	}
 	processors := new(catalogload.Processors)
 	clustertest.Run(t, clustertest.Options{
 		ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) { processors.AttachCore(options) },
 	}, func(t *testing.T, cluster *clustertest.Cluster) {
 		cluster.SetZoneLinks(memnet.Link{Delay: 10 * time.Millisecond})
 		cluster.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: 15 * time.Millisecond}, clustertest.FormatTargets(listVoters(t, cluster)...)...)
+		test(t, cluster, processors)
+	})
+}
+
+// The handshakes of the labs take each voter's core for 3 s, and their requests then use a quarter of it.
+func TestBurstOfNewLabsDoesNotMultiplyTheirRequests(t *testing.T) {
+	t.Parallel()
+	const labCount, rate, requestCost = 100, 80, 3 * time.Millisecond
+	runWithModelledCores(t, func(t *testing.T, cluster *clustertest.Cluster, processors *catalogload.Processors) {
 		load := catalogload.New(t, cluster, labCount)
 		processors.SetRequestCost(requestCost)
 		processors.TakeRequestCounts()
@@ -41,6 +53,26 @@ func TestBurstOfNewLabsDoesNotMultiplyTheirRequests(t *testing.T) {
 		assert.Zero(t, result.FailureCount)
 		assert.Less(t, fallbackCount, 5*result.OperationCount)
 		assert.Less(t, load.Run(rate, 2*time.Second).P50, 200*time.Millisecond)
+	})
+}
+
+// The voters' cores carry about 35 operations per second here.
+func TestKnownBugSaturatedCoresDelayTheQueriesOfServers(t *testing.T) {
+	t.Parallel()
+	const labCount, rate, requestCost = 10, 100, 40 * time.Millisecond
+	runWithModelledCores(t, func(t *testing.T, cluster *clustertest.Cluster, processors *catalogload.Processors) {
+		load, client := catalogload.New(t, cluster, labCount), cluster.GetServer(cluster.ResolveTargets("g02s03")[0]).Catalog
+		load.Run(rate, 500*time.Millisecond)
+		processors.SetRequestCost(requestCost)
+		var overload sync.WaitGroup
+		overload.Go(func() { load.Run(rate, 3*time.Second) })
+		time.Sleep(2 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := client.ListPlacementSegments(ctx, 1, 0, 1)
+		processors.SetRequestCost(0)
+		overload.Wait()
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
 
