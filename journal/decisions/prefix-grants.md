@@ -56,6 +56,8 @@ and the 32 cores were shared with other heavy work. Each of the 2,000 keys has i
 | By a recipient, 20 ms; most lookups are a voter's first use of that grant and signer | 1.10 | 1.12 |
 | By a recipient, no round trip | 1.09 | 1.32, in the first round |
 
+A later run, on a machine at 5 to 20 times its cores, gave medians of 1.00 and 1.01 by the certificate, and for a recipient **1.13** with 20 ms (worst round 1.23) and 1.06 without (1.31).
+
 Without the voters' cache of grants, a check took 230 µs of processor time, against 160 µs for the lookup itself, and a recipient's ratio was 1.20 in every round (10,000 grants, no round trip). The cache helps only from the second use.
 
 | On 75 processes, same machine, 3 runs | By the certificate | By a recipient |

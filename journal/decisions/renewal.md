@@ -42,7 +42,7 @@ The cost of keys does not depend on a segment's size. `-run Rebuild/parts -serve
 
 ## The schedule stays off
 
-`-renewals` adds rounds to [the simulation](../../test/simulation/README.md), whose counts of shares are then by generation. 26 seeds with drawn episodes on 5 groups, 3 of `move` on 10 and 4 of `takeover` passed, and
+`-renewals` adds rounds to [the simulation](../../test/simulation/README.md), whose counts of shares are then by generation. 37 seeds with drawn episodes on 5 groups, 6 of `move` on 10 and 10 of `takeover` passed, and
 seed 1 finds a server that replaces the parent when it stores the child. Two earlier failures were the oracle's: it took a slot's holder from the spare's own map, which is seconds behind, and it did not allow for the stall below.
 
 `test/renewal/combinations_test.go` has copies and moves, a takeover with the primary's return, and an upgrade that has not ended. These passed at once. The default did not change, for these reasons:
