@@ -41,19 +41,27 @@ func (r *checkRun) scheduleRequestedRecheck(id segment.ID) {
 	}
 }
 
-// recheckFinding checks one due finding, and reports whether there was one. A server that is no coordinator checks only
-// its own.
-func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool) bool {
-	findings, now := c.progressStore.getContents().Findings, time.Now()
+// findDueFinding returns the finding that has been due longest, so that none starves if the rechecks outlast their interval.
+// A server that is no coordinator checks only its own.
+func (c *CodewordChecker) findDueFinding(now time.Time, isCoordinator bool) (selected Finding, exists bool) {
 	c.mutex.Lock()
-	position := slices.IndexFunc(findings, func(finding Finding) bool {
-		return (isCoordinator || finding.IsOwn) && !now.Before(c.dueTimes[finding.Segment])
-	})
-	c.mutex.Unlock()
-	if position < 0 {
+	defer c.mutex.Unlock()
+	for _, finding := range c.progressStore.getContents().Findings {
+		dueAt := c.dueTimes[finding.Segment]
+		if (isCoordinator || finding.IsOwn) && !now.Before(dueAt) && (!exists || dueAt.Before(c.dueTimes[selected.Segment])) {
+			selected, exists = finding, true
+		}
+	}
+	return selected, exists
+}
+
+// recheckFinding checks one due finding, and reports whether there was one.
+func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool) bool {
+	now := time.Now()
+	finding, exists := c.findDueFinding(now, isCoordinator)
+	if !exists {
 		return false
 	}
-	finding := findings[position]
 	c.setDueTime(finding.Segment, now.Add(c.getDelay(verificationDelay)))
 	queryContext, cancel := context.WithTimeout(ctx, requestTimeout)
 	placements, err := c.options.Catalog.GetSegments(queryContext, []segment.ID{finding.Segment})

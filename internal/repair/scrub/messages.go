@@ -148,6 +148,8 @@ func (c *CodewordChecker) mergeProgressStores(ctx context.Context, members []top
 			}
 		}
 	})
+	c.passUpdateMutex.Lock()
+	defer c.passUpdateMutex.Unlock()
 	merged.Passes = slices.DeleteFunc(merged.Passes, func(fetched pass) bool {
 		return fetched.StepCount < c.progressStore.getContents().getPass(fetched.Placement).StepCount
 	})
@@ -240,7 +242,8 @@ func (c *CodewordChecker) handleStart(_ context.Context, peer *identity.Peer, re
 		return nil, err
 	}
 	c.setFindingsDue()
-	defer wait.SendSignal(c.wakeup)
+	defer wait.SendSignal(c.findingWakeup)
+	defer wait.SendSignal(c.passWakeup)
 	if c.isPaused() || !c.options.IsCoordinator() {
 		return nil, errcode.New(errcode.Unavailable, "repair is paused, or this server is not its group's coordinator")
 	}

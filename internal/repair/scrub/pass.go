@@ -95,6 +95,8 @@ func (c *CodewordChecker) advancePass(ctx context.Context, placement topology.Pl
 			"duration", time.Since(current.StartedAt.ToTime()))
 	}
 	current.StepCount++
+	c.passUpdateMutex.Lock()
+	defer c.passUpdateMutex.Unlock()
 	c.publishUpdate(ctx, &progressUpdate{progressContents: progressContents{Passes: []pass{current}}}, nil)
 	return true
 }

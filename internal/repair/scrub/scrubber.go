@@ -74,10 +74,15 @@ type CodewordChecker struct {
 	options            Options
 	self               topology.ServerID
 	startDelay         startDelay
-	wakeup             chan struct{}
+	findingWakeup      chan struct{}
+	passWakeup         chan struct{}
 	progressStore      *progressStore
 	replacedShareCount atomic.Int64
 	isMergeRequested   atomic.Bool
+	// isMerged means that this server has merged the progress stores since it became the coordinator, and so knows the passes' cursors.
+	isMerged atomic.Bool
+	// passUpdateMutex is held while passes are published, so that a merge cannot undo a later step.
+	passUpdateMutex wait.Mutex
 	// recheckRequestCount counts the calls of setFindingsDue.
 	recheckRequestCount atomic.Uint64
 
@@ -102,9 +107,9 @@ type placementState struct {
 func New(options Options) *CodewordChecker {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	c := &CodewordChecker{
-		options: options, self: options.Credentials.GetSelf().Server, startDelay: loadStartDelay(options.Store), wakeup: make(chan struct{}, 1),
+		options: options, self: options.Credentials.GetSelf().Server, startDelay: loadStartDelay(options.Store),
 		progressStore: loadProgressStore(options.FS, options.DataDirectory, options.Logger), placements: map[topology.PlacementID]*placementState{},
-		dueTimes: map[segment.ID]time.Time{},
+		dueTimes: map[segment.ID]time.Time{}, findingWakeup: make(chan struct{}, 1), passWakeup: make(chan struct{}, 1),
 	}
 	startEndpoint.Handle(options.Server, c.handleStart)
 	updateEndpoint.Handle(options.Server, c.handleUpdate)
@@ -112,29 +117,53 @@ func New(options Options) *CodewordChecker {
 	return c
 }
 
-// Run scrubs until ctx ends. Findings and unverified shares go before every step of a pass.
+// Run scrubs until ctx ends. Findings have their own goroutine, because one step of a pass can take thousands of jobs.
 func (c *CodewordChecker) Run(ctx context.Context) {
+	var findingLoop sync.WaitGroup
+	findingLoop.Go(func() { c.runFindingLoop(ctx) })
+	c.runPassLoop(ctx)
+	findingLoop.Wait()
+}
+
+// runFindingLoop merges the group's progress stores and rechecks findings. A merge that overlapped a recheck could restore its finding.
+func (c *CodewordChecker) runFindingLoop(ctx context.Context) {
 	var mergedMembers []topology.ServerID
 	var mergedAt time.Time
 	for ctx.Err() == nil {
-		c.startDelay.resetAfter(c.getDelay(idleDelay), c.options.Store)
-		var placements []topology.Placement
 		isCoordinator := c.options.IsCoordinator()
 		if !isCoordinator {
-			mergedMembers = nil
+			c.isMerged.Store(false)
 		} else if members := c.listLiveServers(c.self.Group); len(members) > 0 {
 			// A member that has missed an update without counting as down would keep a cleared finding, or lack a new one.
 			isMergeDue := c.isMergeRequested.Swap(false) || time.Since(mergedAt) >= min(mergeInterval, c.getDelay(idleDelay))
-			if placements = c.listPlacements(); isMergeDue || !slices.Equal(members, mergedMembers) {
+			if isMergeDue || !c.isMerged.Load() || !slices.Equal(members, mergedMembers) {
 				c.mergeProgressStores(ctx, members)
 				mergedMembers, mergedAt = members, time.Now()
+				c.isMerged.Store(true)
+				wait.SendSignal(c.passWakeup)
 			}
+		}
+		if c.isPaused() || !c.recheckFinding(ctx, isCoordinator) {
+			_ = wait.SleepUntilSignal(ctx, pollInterval, c.findingWakeup)
+		}
+	}
+}
+
+// runPassLoop checks unverified shares before every step of a pass.
+func (c *CodewordChecker) runPassLoop(ctx context.Context) {
+	for ctx.Err() == nil {
+		c.startDelay.resetAfter(c.getDelay(idleDelay), c.options.Store)
+		var placements []topology.Placement
+		if !c.options.IsCoordinator() {
+			c.isMerged.Store(false)
+		} else if c.isMerged.Load() && !c.isPaused() {
+			placements = c.listPlacements()
 		}
 		runStep := func(step func(context.Context, topology.PlacementID) bool) bool {
 			return slices.ContainsFunc(placements, func(placement topology.Placement) bool { return step(ctx, placement.ID) })
 		}
-		if c.isPaused() || !c.recheckFinding(ctx, isCoordinator) && !runStep(c.checkPendingSpan) && !runStep(c.advancePass) {
-			_ = wait.SleepUntilSignal(ctx, pollInterval, c.wakeup)
+		if !runStep(c.checkPendingSpan) && !runStep(c.advancePass) {
+			_ = wait.SleepUntilSignal(ctx, pollInterval, c.passWakeup)
 		}
 	}
 }
