@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
 
@@ -174,5 +175,30 @@ func TestQueriesWithReadIndexHaveTheirRecordsOnAQuorum(t *testing.T) {
 		cluster.Start("all")
 		time.Sleep(15 * time.Second)
 		require.Equal(t, 2, countReadRecords(t, cluster, lab))
+	})
+}
+
+func TestKnownBugPowerLossLosesTheRecordOfARepeatedRead(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		time.Sleep(2 * time.Second) // Every voter serves by then.
+		lab := cluster.NewLab(clustertest.LabOptions{Name: "reader"})
+		client := lab.OpenSession().Catalog
+		var repeatedAt catalog.Timestamp
+		for range 2 {
+			// The voters commit at multiples of 250 ms.
+			time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(2*time.Second + 100*time.Millisecond)))
+			repeatedAt = catalog.NewTimestamp(time.Now())
+			_, err := client.Lookup(t.Context(), clustertest.Bucket, "key")
+			require.NoError(t, err)
+		}
+		cluster.CutPowerAndDropWrites(voters...)
+		cluster.Start("all")
+		time.Sleep(10 * time.Second)
+		page, err := cluster.Session.Catalog.ListAuditRecords(t.Context(), catalog.AuditQuery{Caller: lab.Name})
+		require.NoError(t, err)
+		require.NotEmpty(t, page.Records, "the first lookup has no record")
+		knownbug.ExpectFailure(t, func(t assert.TestingT) {
+			assert.True(t, slices.ContainsFunc(page.Records, func(record catalog.AuditRecord) bool { return record.Time >= repeatedAt }), "the repetition has no record")
+		})
 	})
 }

@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -46,14 +48,19 @@ func (f *fixture) readAcrossRetentionReduction() error {
 	return err
 }
 
-func TestDiskRetiredDuringAPutIsCounted(t *testing.T) {
-	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
-		require.Equal(t, 1, f.replaceDiskDuringPut())
+func TestKnownBugShorterRetentionFailsAStalledUpload(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: 20 * time.Minute}, func(t *testing.T, f *fixture) {
+		err := f.putAcrossAction(func() {
+			signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Timing.Retention = 4 * time.Second })
+			require.NoError(f, f.Session.Catalog.ApplyConfig(f.Context(), signed))
+			time.Sleep(time.Minute)
+		})
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
 	})
 }
 
-// replaceDiskDuringPut retires a disk that has a part of its share, and returns ExposedIndexCount after the commit.
-func (f *fixture) replaceDiskDuringPut() (exposedCount int) {
+// putAcrossAction returns the result of a put whose input stalls during action, after g01s01 has stored a part of its share.
+func (f *fixture) putAcrossAction(action func()) error {
 	reader, writer := io.Pipe()
 	defer reader.Close()
 	putResult := make(chan error, 1)
@@ -64,11 +71,24 @@ func (f *fixture) replaceDiskDuringPut() (exposedCount int) {
 	_, err := writer.Write(make([]byte, 20_000_000))
 	require.NoError(f, err)
 	f.waitUntil("the disk has a part of its share", func() bool { return f.countHeldShares("g01s01") > 0 })
-	f.Wipe("g01s01")
-	f.Start("g01s01")
-	time.Sleep(2 * time.Second)
+	action()
 	require.NoError(f, writer.Close())
-	require.NoError(f, <-putResult)
+	return <-putResult
+}
+
+func TestDiskRetiredDuringAPutIsCounted(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		require.Equal(t, 1, f.replaceDiskDuringPut())
+	})
+}
+
+// replaceDiskDuringPut retires a disk that has a part of its share, and returns ExposedIndexCount after the commit.
+func (f *fixture) replaceDiskDuringPut() (exposedCount int) {
+	require.NoError(f, f.putAcrossAction(func() {
+		f.Wipe("g01s01")
+		f.Start("g01s01")
+		time.Sleep(2 * time.Second)
+	}))
 	retired, err := f.Session.Catalog.ListRetiredDisks(f.Context())
 	require.NoError(f, err)
 	require.Len(f, retired.Disks, 1)

@@ -52,3 +52,25 @@ func TestFollowerRenewsTheLeaseWhileTheLeaderReachesOnlyVoters(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestAdviceNamesTheServersWhenOnlyTheLeaseIsMissing(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		cluster.Kill("z1")
+		putKey(t, cluster, "new")
+		voters := listVoters(t, cluster)
+		// Of the 43 servers that remain, the restarted ones of g03 do not count for a new lease.
+		others := slices.DeleteFunc(cluster.GetConfig().ListGroupServers(4), func(id topology.ServerID) bool { return slices.Contains(voters, id) })
+		restarted := slices.DeleteFunc(cluster.GetConfig().ListGroupServers(3), func(id topology.ServerID) bool { return slices.Contains(voters, id) })
+		stopped := clustertest.FormatTargets(others[:4]...)
+		cluster.Kill(slices.Concat([]string{"g02"}, stopped, clustertest.FormatTargets(restarted...))...)
+		time.Sleep(15 * time.Second)
+		cluster.Start(clustertest.FormatTargets(restarted...)...)
+		requireCatalogOutage(t, cluster)
+
+		advice := cluster.FetchReport().AdviseOnQuorum()
+		require.Contains(t, advice, "start any of the servers that are down")
+		require.NotContains(t, advice, "recover-catalog")
+		cluster.Start(stopped...)
+		requireKey(t, cluster, "new")
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -76,7 +77,11 @@ func (r *Report) AdviseOnQuorum() string {
 	if slices.ContainsFunc(downVoters, func(voter topology.ServerID) bool { return r.FindServer(voter).HasRevocation }) {
 		voterList += " (for a revoked machine, its replacement)"
 	}
+	hasVoterQuorum := len(r.Voters)-len(downVoters) >= quorum.GetSize(len(r.Voters))
 	switch {
+	case hasVoterQuorum && r.answerCount < r.lineageQuorumSize && len(r.listExhaustedVoters()) == 0:
+		return fmt.Sprintf("a quorum of the voters runs, but only %d servers answer, and the catalog can need half of the installed servers plus 8; "+
+			"start any of the servers that are down, or if they are running, check the network", r.answerCount)
 	case r.IsCallerCutOff:
 		// A leader that has just lost its quorum is still heard, so the voters may be the cause here too.
 		advice := "check this machine's network, and run coset status in another zone, where the catalog may work; " +
@@ -91,8 +96,6 @@ func (r *Report) AdviseOnQuorum() string {
 		return fmt.Sprintf("start the voters %s with their disks; if those are lost, %s", voterList, recovery)
 	case len(r.Voters) == 0 && r.ServersUp < r.ServersTotal:
 		return "start the servers that are down, because no server knows the voters yet; if their disks are lost, " + recovery
-	case r.answerCount < r.lineageQuorumSize:
-		return "start the servers that are down; a cold start of the catalog needs half of the installed servers plus 8"
 	default:
 		return "no voter can be started; check the network between the voters and their logs, and if they have lost their state " +
 			"or wait for a confirmation, " + recovery
