@@ -83,7 +83,8 @@ func (h *Host) startEmptyMember(peer *identity.Peer, request *joinRequest) (*joi
 	// The identity becomes durable with the first snapshot. Before that, a restart leaves an empty server.
 	n.identity = storage.Identity{FormatVersion: storage.FormatVersion, ClusterID: request.ClusterID,
 		Member: quorum.NewMemberID(h.options.Self, rand.Uint64())}
-	n.knownMembership = request.Membership
+	// The wait for the leader excludes the time that the disk took to create the database.
+	n.knownMembership, n.leaderContactTime = request.Membership, time.Now()
 	n.gate.RequirePosition(quorum.LogPosition{Term: 1, Index: 1})
 	if err := h.startNodeLocked(n); err != nil {
 		return nil, err

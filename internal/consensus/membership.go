@@ -95,7 +95,10 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 // addLearners starts a new member on each of servers, and returns once all of them follow the log closely.
 func (n *node) addLearners(ctx context.Context, membership quorum.Membership, servers []topology.ServerID) (learners []quorum.MemberID,
 	err error) {
-	joinContext, cancel := context.WithTimeout(ctx, joinTimeoutFactor/2*n.getElectionTimeout())
+	// Each invitation creates a database anew, so a fixed timeout would never let a server with a slow disk join.
+	timeout := min(max(2*n.lastJoinDuration, joinTimeoutFactor/2*n.getElectionTimeout()), snapshotTimeoutFactor*n.getElectionTimeout())
+	startTime := time.Now()
+	joinContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	request := &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership}
 	joinEndpoint.CallServers(joinContext, n.options.Client, servers, request,
@@ -109,6 +112,9 @@ func (n *node) addLearners(ctx context.Context, membership quorum.Membership, se
 			learners = append(learners, response.Member)
 			return err == nil
 		})
+	if duration := time.Since(startTime); err == nil && len(servers) > 0 || duration >= timeout {
+		n.lastJoinDuration = duration
+	}
 	for index := 0; index < len(learners) && err == nil; index++ {
 		isAdded := func(m quorum.Membership) bool { return m.HasMember(learners[index]) }
 		err = n.changeMembership(ctx, isAdded, newChange(raftpb.ConfChangeAddLearnerNode, learners[index]))
@@ -245,11 +251,17 @@ func (n *node) repairMembership() {
 	if n.getStatus().Membership.Index != status.Membership.Index {
 		return // The answers may be from before another change.
 	}
-	// One server that cannot join must not hold up the others for good, so a failure is followed by single attempts.
-	if err := n.changeVoters(n.ctx, lostServers, lostServers); err != nil {
-		n.logger.Warn("catalog voters cannot rejoin yet", "servers", lostServers, "error", err)
-		for index := 0; index < len(lostServers) && len(lostServers) > 1; index++ {
-			_ = n.changeVoters(n.ctx, lostServers[index:index+1], lostServers[index:index+1]) // The next round reports it.
+	// One server that cannot join must not hold up the others for good, so a failure is followed by single attempts. Another
+	// attempt for all would make each server start its member again, and fail at the first that is still busy with the last one.
+	batches := [][]topology.ServerID{lostServers}
+	if n.hasFailedRejoin && len(lostServers) > 1 {
+		batches = slices.Collect(slices.Chunk(lostServers, 1))
+	}
+	n.hasFailedRejoin = false
+	for _, batch := range batches {
+		if err := n.changeVoters(n.ctx, batch, batch); err != nil {
+			n.logger.Warn("catalog voters cannot rejoin yet", "servers", batch, "error", err)
+			n.hasFailedRejoin = true
 		}
 	}
 }

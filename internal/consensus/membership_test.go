@@ -126,6 +126,40 @@ func TestLearnerWithABlockedDiskEndsTheChange(t *testing.T) {
 	})
 }
 
+// delayDatabaseCreation restarts a server with an empty disk on which each catalog database takes delay to open.
+func (c *testCluster) delayDatabaseCreation(index int, delay time.Duration) {
+	c.crash(index)
+	c.wipe(index)
+	require.NoError(c.test, c.openHost(index, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLock {
+			time.Sleep(delay / 2) // One open makes two such calls.
+		}
+		return nil
+	})))
+}
+
+func TestEmptyVotersRejoinDespiteSlowDatabaseCreation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		for position, follower := range c.listFollowers()[:3] {
+			c.delayDatabaseCreation(follower, time.Duration(7+2*position)*time.Second)
+		}
+		time.Sleep(60 * time.Second)
+		c.waitUntilHealthy()
+	})
+}
+
+func TestVoterIsReplacedDespiteSlowDatabaseCreation(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		c := startCluster(t)
+		host, removed := c.getHost(c.waitForLeader()), c.listServerIDs(c.listFollowers()[0])
+		c.delayDatabaseCreation(10, 7*time.Second)
+		require.ErrorIs(t, host.ChangeVoters(t.Context(), removed, c.listServerIDs(10)), context.DeadlineExceeded)
+		time.Sleep(3 * time.Second)
+		require.NoError(t, host.ChangeVoters(t.Context(), removed, c.listServerIDs(10)))
+	})
+}
+
 func TestLaggingVoterCatchesUpAfterTruncation(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := newClusterOfGroups(t, "", 10)

@@ -52,8 +52,12 @@ type node struct {
 	renewalRequestCount atomic.Uint64
 	// applyLock serializes changes of the state machine. It is taken before mutex.
 	applyLock wait.Mutex
-	// membershipLock is held while this leader changes the membership.
+	// membershipLock is held while this leader changes the membership. It guards the next two fields.
 	membershipLock wait.Mutex
+	// lastJoinDuration is that of the last invitation that succeeded or timed out.
+	lastJoinDuration time.Duration
+	// hasFailedRejoin is set if a change of the last repairMembership has failed.
+	hasFailedRejoin bool
 
 	// The lifetime's mutex guards the remaining fields.
 	raw                     *raft.RawNode
@@ -78,7 +82,7 @@ type node struct {
 	leader   quorum.MemberID
 	isLeader bool
 	term     uint64
-	// leaderChangeTime and leaderContactTime start at the creation of the node.
+	// leaderChangeTime and leaderContactTime start at the creation of the node. An invitation restarts the latter.
 	leaderChangeTime, leaderContactTime time.Time
 	// leaseExpiryTime is on the clock of Options.getLeaseTime, and zero until the first lease.
 	leaseExpiryTime time.Time
