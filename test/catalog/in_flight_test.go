@@ -5,13 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -48,14 +46,16 @@ func (f *fixture) readAcrossRetentionReduction() error {
 	return err
 }
 
-func TestKnownBugShorterRetentionFailsAStalledUpload(t *testing.T) {
+func TestShorterRetentionFailsNoStalledUpload(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
 	runWithFixture(t, 5, topology.Timing{Retention: 20 * time.Minute}, func(t *testing.T, f *fixture) {
-		err := f.putAcrossAction(func() {
+		require.NoError(t, f.putAcrossAction(func() {
 			signed := f.Identity.UpdateConfig(func(config *topology.Config) { config.Timing.Retention = 4 * time.Second })
 			require.NoError(f, f.Session.Catalog.ApplyConfig(f.Context(), signed))
 			time.Sleep(time.Minute)
-		})
-		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+		}))
 	})
 }
 

@@ -165,8 +165,13 @@ func (s *streamSink) writeOnlyPiece(ctx context.Context, request WriteRequest) e
 
 // renewStream keeps the upload of a stream from expiring until the writer's context ends.
 func (w *extentWriter) renewStream(upload catalog.UploadReference) {
-	interval := w.uploader.credentials.GetConfig().Timing.GetAbandonTimeout() / renewalsPerTimeout
-	for wait.Sleep(w.ctx, interval) == nil {
+	// A new configuration can shorten the interval during the wait.
+	for renewedAt := time.Now(); wait.Sleep(w.ctx, time.Second) == nil; {
+		interval := w.uploader.credentials.GetConfig().Timing.GetAbandonTimeout() / renewalsPerTimeout
+		if time.Since(renewedAt) < interval {
+			continue
+		}
+		renewedAt = time.Now()
 		w.mutex.Lock()
 		exists := w.hasCommitted
 		w.mutex.Unlock()

@@ -14,3 +14,5 @@ had fetched the configuration that a reply announced, so a client that was idle 
 **Left.** By reading, an upload whose input stalls across the reduction renews its shares at the old interval, and can fail without storing anything.
 
 **Test.** `TestOpenVersionSurvivesAShorterRetention`, which failed in 10 of 10 runs without the catalog's part. It remained during an unended upgrade to 0.4.0; [this release has no such mode](../../decisions/one-predecessor.md) (`TestShorterRetentionEndsNoOpenRead`).
+
+**Closed.** A test showed that failure of an upload. A stream now compares the time since its last renewal with the current interval every second (`TestShorterRetentionFailsNoStalledUpload`).
