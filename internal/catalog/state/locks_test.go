@@ -167,6 +167,17 @@ func TestOnlyAdministratorTagsWithdrawnVersion(t *testing.T) {
 	h.requireCode(errcode.OK, removal)
 }
 
+// The gateway has the admin grant, and checks its key pair's right to a withdrawn version in an earlier lookup.
+func TestTagsSignedBeforeTheWithdrawalAreLate(t *testing.T) {
+	h := newLockHarness(t)
+	h.commitKey("key", 1)
+	removal := catalog.Mutation{SetTags: &catalog.SetTagsRequest{Bucket: testBucket, Key: "key", Version: h.lockKey("key", lockTestDay), MayBeKept: true}}
+	signedAt := h.getPosition()
+	h.purgeLockedKey("key")
+	h.requireCodeSince(errcode.Late, signedAt, removal)
+	h.requireCodeSince(errcode.OK, h.getPosition(), removal)
+}
+
 func TestExpirySkipsLockedVersionsAndTheirDeleteMarkers(t *testing.T) {
 	h := newLockHarness(t)
 	h.keepVersionsFor(time.Hour)

@@ -9,3 +9,5 @@
 | 64 of them ended a `find` without `admin` | Listings had them, and each refused read counted as a failure | Listings omit them, and one that is withdrawn after the listing counts as deleted | `TestSearchOmitsWithdrawnVersions` |
 
 **Open.** The gateway checks the key pair in a lookup before the change, so a change of tags that is concurrent with the purge may still take effect.
+
+**Closed.** The catalog now refuses a gateway's change of tags that was signed before a purge of its key, as it does a put (`TestTagsSignedBeforeTheWithdrawalAreLate`).

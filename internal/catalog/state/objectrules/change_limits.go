@@ -24,13 +24,20 @@ func (t *Rules) checkUnchangedSince(subject string, changedAt catalog.Position) 
 	}
 }
 
+func (t *Rules) checkUnpurged(bucket *schema.BucketRecord, key string) error {
+	if limit := t.Request.Mutation.Limits.UnpurgedSince; t.Counters.LastPurgePosition > limit && t.FindLastPurge(bucket.Name, key).Position > limit {
+		return errcode.New(errcode.Late, "key %q has been purged since the request was signed", key)
+	}
+	return nil
+}
+
 // checkKeyUnchanged applies the request's catalog.ChangeLimits to key, whose current version is current, or nil.
 func (t *Rules) checkKeyUnchanged(bucket *schema.BucketRecord, key string, current *schema.ObjectRecord) error {
 	if !t.hasChangeLimits() {
 		return nil
 	}
-	if limit := t.Request.Mutation.Limits.UnpurgedSince; t.Counters.LastPurgePosition > limit && t.FindLastPurge(bucket.Name, key).Position > limit {
-		return errcode.New(errcode.Late, "key %q has been purged since the request was signed", key)
+	if err := t.checkUnpurged(bucket, key); err != nil {
+		return err
 	}
 	subject := fmt.Sprintf("key %q", key)
 	if current != nil {

@@ -1,6 +1,7 @@
 package objectrules
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -29,7 +30,8 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 		return newTagsChangedError(request.Key)
 	}
 	if t.hasChangeLimits() {
-		if err := t.checkUnchangedSince(fmt.Sprintf("key %q", request.Key), max(object.ChangedAt, object.TagsChangedAt)); err != nil {
+		subject, changedAt := fmt.Sprintf("key %q", request.Key), max(object.ChangedAt, object.TagsChangedAt)
+		if err := cmp.Or(t.checkUnpurged(bucket, request.Key), t.checkUnchangedSince(subject, changedAt)); err != nil {
 			return err
 		}
 	}
