@@ -112,7 +112,7 @@ FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 faults:
 	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
 		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
-	$(if $(SEED)$(DURATION),,go test ./test/renewal -count=1 -timeout 0 -long)
+	$(if $(SEED)$(DURATION),,go test ./test/renewal ./test/histories -count=1 -timeout 0 -long)
 
 .PHONY: simulate
 
