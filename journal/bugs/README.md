@@ -38,6 +38,7 @@
 - [One group on old disks ran a second catalog](catalog/second-catalog-from-old-disks.md)
 - [A shutdown in sequence moved every voter into one group](catalog/sequential-shutdown.md)
 - [A shorter retention ended an open read](catalog/shorter-retention-ends-read.md)
+- [On slow disks no voter was ever replaced](catalog/slow-disk-never-joins.md)
 - [A group's return split placements for minutes](catalog/splits-cause-each-other.md)
 - [A voter that had just started refused a valid prefix grant](catalog/starting-voter-refuses-recipient.md)
 - [Status called the margin unknown after an election](catalog/status-after-election.md)
@@ -244,6 +245,7 @@
 - [A move to a group that became full never ended](repair/move-to-full-group.md)
 - [Moves and puts kept returning to nearly full groups](repair/nearly-full-groups.md)
 - [An `operate` grant could pause repair for ever](repair/operator-pauses-repair.md)
+- [Findings stayed for minutes after their cause had ended](repair/pass-delays-rechecks.md)
 - [A move fills one group and stalls beside an empty one](repair/placement-fits-no-single-group.md)
 - [The planner chose a wiped source, or a group with one full disk](repair/planner-misjudges-room.md)
 - [Rebalancing took a share from healthy files](repair/rebalance-onto-one-small-disk.md)

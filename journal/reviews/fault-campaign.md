@@ -129,3 +129,25 @@ The first run of `make faults` on fca1962 ran four seeds at a time, beside other
 | The other seeds | Not finished |
 
 No seed saw a wrong answer or a lost write. Seeds 1 to 100 of the simulation passed at 432f12fd, without its mutation checks.
+
+Two starvations in the scrub's loop give seed 11's symptom in virtual time, and [are fixed](../bugs/repair/pass-delays-rechecks.md).
+
+## The first runs on 050e245a
+
+They ran beside other work, at a load average of 1,100 to 1,700 on 32 cores. For about 3 minutes the machine was out of memory, and the kernel killed three other processes.
+
+| Part of `make faults` | Result |
+|---|---|
+| The mutation checks, the lies and the short campaigns | Passed |
+| Seed 10 | **Failed on a bug,** which is fixed: [on slow disks no voter was replaced](../bugs/catalog/slow-disk-never-joins.md) |
+| Seeds 11, 16 and 18 | Failed in a wait of 3 minutes that overlapped the lack of memory. In all three clusters the leases began to end within the same 20 s |
+| Seed 19 | Failed in the wait for full redundancy, whose last visit of the segments timed out. Its catalog kept committing, and a repair of 56 bytes took up to 8 s. That fits [the listings under overload](../bugs/catalog/listings-time-out-under-overload.md), and is not confirmed |
+| The other seeds and the sweeps | The run was stopped after 56 minutes |
+
+`make audit` failed too. The mutant "a pad is never drawn beyond 1 MiB" survived. Five tests in real time failed on timeouts, probably in the same lack of memory.
+
+## The features' histories
+
+The campaign and the simulation had no concurrent writers in a versioned bucket, and no checked moves, tags, grants or tokens. [test/histories](../../test/histories/README.md) adds them in
+virtual time, under power losses, slow disks, overload and renewals. It has its own package because new operations would change what the existing seeds do.
+Its model follows that of an independent checker, with pairs of keys for moves. That checker also covers aliases, rewrites, and suspended and write-once buckets, which were left out. No checked history covers the mount.

@@ -42,6 +42,7 @@ func (f *fixture) restoreShare(holder topology.ServerID, id segment.ID) {
 }
 
 func TestFindingIsRecheckedDuringALongPass(t *testing.T) {
+	skipIfShort(t)
 	runFixtureWithGroups(t, 5, selectCode, false, func(f *fixture) {
 		maps.Copy(f.objects, clienttest.PutObjects(f.t, f.client, "further", 59, 100))
 		f.WaitUntilHealthy()

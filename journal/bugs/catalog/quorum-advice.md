@@ -9,3 +9,6 @@
 **Fix.** It names those voters too, and adds that a revoked machine needs its replacement. If all voters run but too few servers do, it says to start the servers. There is no cost.
 
 **Test.** `TestQuorumAdviceNamesAVoterThatWasOnceReplaced`.
+
+**Later.** With a quorum of voters, 43 servers and no lease, the advice named the caller's network and the dead voters. It now says that any server helps (`TestAdviceNamesTheServersWhenOnlyTheLeaseIsMissing`).
+The refusal itself has no fix: the 32 silent servers and 14 restarted ones could have been the 46 of a recovery. It is among the manual's limits.

@@ -14,3 +14,5 @@
 **Not covered.** The files that the outdated CA writes to `clients/` after its own withdrawal are valid if the operator delivers them to the lab, until `update-ca` revokes that lab.
 
 **Test.** `TestCopiedIssuedDirectoryIsCheckedForWithdrawals`.
+
+**Closed.** A certificate now [lists the withdrawals that its issuer knew](outdated-withdrawal-certifies-withdrawn-grant.md).

@@ -10,3 +10,5 @@
 To serve that range would join two versions.
 
 **Test.** `TestKnownBugArrowIsRefusedHeaderAfterReadWithoutIt`.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

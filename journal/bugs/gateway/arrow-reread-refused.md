@@ -19,3 +19,5 @@ a range. Serving the new version is right if both are one process that has close
 attribute that range, so it can refuse it only by refusing the second process too.
 
 **Tests.** `TestGateway/arrow-reopening`, `TestArrowWorkerUsesOpeningOfOtherProcess`, `TestReadOfArrowProcessEndsWithItsSockets`, `overwrite.sh` of `make interop`, and for the open case `TestKnownBugPartialReadBlocksOtherConnections`.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

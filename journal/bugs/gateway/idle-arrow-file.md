@@ -13,3 +13,5 @@
 **Test.** `TestIdleArrowFileIsRefusedAfterCompleteRead`. The script with the pause passes too.
 
 **Still open.** Other clients keep the earlier rule. One that has fetched a whole object and later requests ranges need not have a file open, and would be refused for a day.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

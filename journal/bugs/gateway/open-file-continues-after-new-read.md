@@ -13,3 +13,5 @@ Ending a read only on its own connection would refuse that process until the ret
 Refusing a range that ends at the earlier size would miss versions of equal size, and refuse readers whose block ends there.
 
 **Test.** `TestKnownBugOpenFileContinuesAfterNewRead`.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

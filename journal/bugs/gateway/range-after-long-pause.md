@@ -21,3 +21,5 @@ A response that was sent in full may have stayed in a proxy, so a range from its
   HTTP names no process, so the requests are equal, and the second run must succeed. The kernel cannot help: `curl -I` followed by `curl -r` is one reader in two processes.
 
 Recording each unfinished read in the catalog would move these cases to those of one gateway, at the price of a commit per range. That was not built.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

@@ -13,3 +13,5 @@
 **Test.** `TestPausedReadIsRefusedUntilAnotherVersionIsOpened`.
 
 **Still open.** Another client's second pass over a file that it has read completely (`TestKnownBugSecondPassAfterRetentionJoinsVersions`). A new process sends the same request, and [refusing it](suffix-range-refused.md) broke plain use.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

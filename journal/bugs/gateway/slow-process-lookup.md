@@ -14,3 +14,5 @@ The first guess was that a new gateway's handshakes with the servers were slow.
 **Test.** `TestNewestProcessIsFirstAfterWraparound`.
 
 **Still open.** The search is as long as before for an old process, and for one that the gateway may not inspect. That matters only if the gateway's user has tens of thousands of open descriptors.
+
+**Closed.** [Tokens](../../decisions/pinned-ranges.md) replaced the tracking of downloads, and its tests.

@@ -20,3 +20,5 @@ No fix was attempted: the survey reports no missing bytes, so a refusal would al
 Puts then skip that server under the write rule, and `status` and `doctor` name it, as the manual says of every full disk.
 
 **Test.** `TestMovePrefersGroupWithRoomToWipedSource`, `TestNewPlacementAvoidsGroupWithOneNearlyFullDisk`.
+
+**Closed.** Surveys now report the missing bytes (`TestMoveReturnsToItsSourceOnlyIfThatHasTheSharesOrTheRoom`).

@@ -14,3 +14,5 @@
 No fix was attempted: the move would have to stop at the first full server, which delays the return of 14 shares for the sake of the last one.
 
 **Test.** `TestDrainDoesNotRelyOnASplit`.
+
+**Closed.** The target's fullest server now decides every move (`TestMoveLeavesATargetWhoseFullestServerHasNoRoom`).
