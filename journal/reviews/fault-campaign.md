@@ -142,7 +142,8 @@ They ran beside other work, at a load average of 1,100 to 1,700 on 32 cores. For
 | Seed 10 | **Failed on a bug,** which is fixed: [on slow disks no voter was replaced](../bugs/catalog/slow-disk-never-joins.md) |
 | Seeds 11, 16 and 18 | Failed in a wait of 3 minutes that overlapped the lack of memory. In all three clusters the leases began to end within the same 20 s |
 | Seed 19 | Failed in the wait for full redundancy, whose last visit of the segments timed out. Its catalog kept committing, and a repair of 56 bytes took up to 8 s. That fits [the listings under overload](../bugs/catalog/listings-time-out-under-overload.md), and is not confirmed |
-| The other seeds and the sweeps | The run was stopped after 56 minutes |
+| Seeds 1, 6 and 8 | Ended their faults, with 74,000 to 90,000 operations each, and their histories are linearizable. They were reading every key when the run was stopped after 56 minutes |
+| The other seeds and the sweeps | Not finished |
 
 `make audit` failed too. The mutant "a pad is never drawn beyond 1 MiB" survived. Five tests in real time failed on timeouts, probably in the same lack of memory.
 
