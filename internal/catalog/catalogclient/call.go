@@ -50,8 +50,8 @@ const (
 	toAnyServer
 )
 
-// call is one idempotent request, sent to one server after another until one executes it. It never
-// waits for a silent server: after hedgeDelay it tries the next, and takes whichever answers first.
+// call is one idempotent request, sent to one server after another until one executes it. It does not
+// wait for a silent server: after hedgeDelay it tries the next, and takes whichever answers first.
 type call[Request, Value any] struct {
 	client   *Client
 	endpoint transport.Endpoint[Request, catalog.Reply[Value]]
@@ -59,6 +59,9 @@ type call[Request, Value any] struct {
 	route    route
 	// checkReply, if set, may reject an executed request. The call then tries again.
 	checkReply func(topology.ServerID, *catalog.Reply[Value]) error
+	// isStoredResult, if set, reports whether a value is the outcome of every attempt of a mutation. Any other value or
+	// refusal is that of one attempt, so the call then waits for the others that it has sent.
+	isStoredResult func(*Value) bool
 	// query, if set, collects the answers of several voters, and the call ends when it has decided.
 	query *confirmedQuery[Value]
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
@@ -68,7 +71,9 @@ type call[Request, Value any] struct {
 	pending    []topology.ServerID // the servers with an attempt in flight
 	results    chan attemptResult[Value]
 	roundCount int
-	pacer      attemptPacer
+	// dialContext ends the attempts that have not sent their request yet.
+	dialContext context.Context
+	pacer       attemptPacer
 	// isAmbiguous is set once an attempt has failed in a way that does not exclude its execution.
 	isAmbiguous bool
 	lastErr     error
@@ -105,8 +110,24 @@ func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Req
 // run returns when no attempt is in flight any more, so isAmbiguous is then final.
 func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], error) {
 	ctx, cancel := context.WithCancel(ctx)
-	defer c.waitForPendingAttempts()
-	defer cancel()
+	dialContext, cancelDials := context.WithCancel(ctx)
+	c.dialContext = dialContext
+	reply, err := c.runAttempts(ctx)
+	cancelDials()
+	if c.isStoredResult != nil && (err != nil || !c.isStoredResult(reply.Value)) {
+		for len(c.pending) > 0 && !c.isAmbiguous {
+			c.waitForAttempt()
+		}
+	}
+	cancel()
+	for len(c.pending) > 0 {
+		c.waitForAttempt()
+	}
+	return reply, err
+}
+
+// runAttempts returns the first final result. Other attempts may still be in flight.
+func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[Value], error) {
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	var backoff wait.Backoff
@@ -194,8 +215,10 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, attemptTimeout)
 		defer cancel()
+		dialContext, cancelDial := context.WithTimeout(c.dialContext, attemptTimeout)
+		defer cancelDial()
 		startTime := time.Now()
-		reply, err := c.sendRequest(ctx, server, request)
+		reply, err := c.sendRequest(ctx, dialContext, server, request)
 		if err == nil && reply.Value != nil {
 			c.client.latencies.addSample(c.endpoint.Method, time.Since(startTime))
 		}
@@ -205,8 +228,8 @@ func (c *call[Request, Value]) startAttempt(ctx context.Context) bool {
 }
 
 // sendRequest connects first, so that an attempt that ends during the dial is known not to have been sent.
-func (c *call[Request, Value]) sendRequest(ctx context.Context, server topology.ServerID, request *Request) (*catalog.Reply[Value], error) {
-	if err := c.client.transport.Connect(ctx, server, c.endpoint.Priority); err != nil {
+func (c *call[Request, Value]) sendRequest(ctx, dialContext context.Context, server topology.ServerID, request *Request) (*catalog.Reply[Value], error) {
+	if err := cmp.Or(c.client.transport.Connect(dialContext, server, c.endpoint.Priority), dialContext.Err()); err != nil {
 		return nil, fmt.Errorf("%w: %w", transport.ErrNotSent, err)
 	}
 	var body []byte
@@ -325,11 +348,12 @@ func excludesExecution(err error) bool {
 	return errors.Is(err, transport.ErrNotSent) || !errors.Is(err, transport.ErrInterrupted) && (isRefusal(err) || errcode.GetCode(err) == errcode.Overloaded)
 }
 
-func (c *call[Request, Value]) waitForPendingAttempts() {
-	for len(c.pending) > 0 {
-		result := <-c.results
-		c.finishAttempt(result)
-		c.isAmbiguous = c.isAmbiguous || result.err == nil && result.reply.Value != nil
+// waitForAttempt receives the result of an attempt that was in flight when the call got its final result.
+func (c *call[Request, Value]) waitForAttempt() {
+	result := <-c.results
+	c.finishAttempt(result)
+	if result.err == nil && result.reply.Value != nil && (c.isStoredResult == nil || c.isStoredResult(result.reply.Value)) {
+		c.isAmbiguous = true
 	}
 }
 

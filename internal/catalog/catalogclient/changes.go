@@ -77,7 +77,7 @@ func (c *Client) selectPolledVoters() []topology.ServerID {
 
 // pollVoter returns nil after any failure.
 func (c *Client) pollVoter(ctx context.Context, voter topology.ServerID, request *changelog.AwaitRequest) *changelog.Page {
-	reply, err := newCall(c, changelog.AwaitEndpoint, request, toAnyVoter).sendRequest(ctx, voter, request)
+	reply, err := newCall(c, changelog.AwaitEndpoint, request, toAnyVoter).sendRequest(ctx, ctx, voter, request)
 	if err != nil {
 		return nil
 	}

@@ -146,6 +146,10 @@ func sendMutation(ctx context.Context, call *call[catalog.Mutation, catalog.Muta
 		}
 		return deferral
 	}
+	// A server acts only on later queries, so it gains nothing from waiting for a definite refusal.
+	if !call.client.credentials.GetSelf().IsServer() {
+		call.isStoredResult = func(result *catalog.MutationResult) bool { return !result.IsProvisional }
+	}
 	reply, err := call.run(ctx)
 	switch {
 	case err == nil && !reply.Value.IsProvisional:
