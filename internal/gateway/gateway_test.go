@@ -68,7 +68,12 @@ func TestGateway(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-				run(newFixture(t, startGateways(fixture{T: t, cluster: cluster, isInMemory: true}), name))
+				templates := startGateways(fixture{T: t, cluster: cluster, isInMemory: true})
+				run(newFixture(t, templates, name))
+				// No later case uses these clients, so no timeout would show a leaked buffer.
+				cluster.WaitUntil(time.Minute, "the clients have released their buffers", func() bool {
+					return templates[0].client.GetStatistics().BufferedBytes+templates[1].client.GetStatistics().BufferedBytes == 0
+				})
 			})
 		})
 	}
