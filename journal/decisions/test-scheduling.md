@@ -31,7 +31,7 @@ so each now starts a lookup at every acknowledgement, and slows down while nothi
 The last passed 25 of 25 runs without the mutation.
 
 **A test of the host.** `TestAccessControl/operate` required `coset doctor` to find nothing, and failed when the machine's disk had under 10% free. It now permits that finding and "slow disk or process", and no other.
-`TestAccessControl/grants` once got exit code 4 for a refused `rm` at a load average of 1,400. By reading, a second attempt was in flight after the hedge of 150 ms, which makes the outcome unknown. That remains.
+`TestAccessControl/grants` once got exit code 4 for a refused `rm` at a load average of 1,400. A second attempt was in flight after the hedge of 150 ms, and [the client now waits for it](../reviews/test-review-3.md#a-refusal-that-became-an-unknown-outcome).
 
 ## The schedule
 
