@@ -124,9 +124,12 @@ func TestScrubReplacesOnlyTheRebuiltRowsOfAnExtent(t *testing.T) {
 func TestLargeLocalRebuildIsVerifiedOrReplacedAtOnce(t *testing.T) {
 	skipIfShort(t)
 	runFixtureWithFiles(t, selectCode, false, func(f *fixture) {
-		clienttest.PutData(f.t, f.client, "large", clienttest.GenerateData("large", 52_000_000))
+		// The share length is the same in both codes: 52 MB over the 12 data symbols of the small code.
+		objectSize := 52_000_000 * (f.config.Dimension - f.config.RandomCount) / 12
+		clienttest.PutData(f.t, f.client, "large", clienttest.GenerateData("large", objectSize))
 		f.WaitUntilHealthy()
 		extent, target := f.getExtent(), getServer(2, 3)
+		require.GreaterOrEqual(f.t, extent.ShareLength, int64(4<<20), "only a local rebuild of at least 4 MiB is verified at once")
 		f.entries = []catalog.IndexEntry{extent}
 		expected, _ := f.readShare(target, 0)
 		for _, hasWrongHelper := range []bool{false, true} {
