@@ -109,3 +109,25 @@ length from the production code. The exhaustive test of the small code measures 
 ## The full audit after the relays and the comparison of moved shares
 
 `make audit` passed on 451f395 at the first attempt, with no skipped test, and killed all 55 mutants. It took 41 minutes and 153 CPU-minutes on 10 vCPUs of a shared machine.
+
+## The full audit after lanes and extents
+
+The first run, on 050e245a, failed 7 of 94 tests. It took an hour beside other work, and the machine was out of memory for about 3 minutes.
+
+| Failure | Cause | Change |
+|---|---|---|
+| Of 68 mutants, "a pad is never drawn beyond 1 MiB" survived | With 15 lanes the largest job has pads of 560 KB, so the mutant changed nothing | `TestLongestLanes` has 3 lanes, and kills it |
+| `TestLargeLocalRebuildIsVerifiedOrReplacedAtOnce`: 5 of 5 repetitions with `-full`, 0 of 5 without | The test was wrong. Its 52 MB are shares of 4.46 MB in the small code and 1.25 MB in the default one, and only a rebuild of 4 MiB is verified at once | The file's size follows the code, and the test asserts the share length. With the same timeout it passed 5 of 5 runs with `-full` |
+| `TestCluster`, `TestRealSizes`, `TestSpares`, `TestEntropyDevice`, `TestControlMaskNotDrawnForItsCheck` | Timeouts in real time, probably from the lack of memory | The control now runs in virtual time; the other four do not. On 19bc9a52 all but `TestCluster` passed once with `-full`. `TestRealSizes` alone needs 12.6 GB |
+
+### A false leak of the key
+
+On 19bc9a52, `TestCluster` ended its 2,000 repairs with rank 54 for the 56 servers of rank 53 that also see every blinded value. My first guess, the scheduler's concurrent jobs,
+did not reproduce it. A check after each transcript did, in 1 of 600 repairs that this adversary planned.
+
+Since lanes, a collector can be the key relay of a target. In that job it received the blinded result `c[i] + p[i]` before the last word of the pad `p[i]`. The regression takes inputs
+in the order of arrival, and offers every server the share of its index. So it explained the relay's pad message as the result minus `c[i]`. That identity is true, and its share terms cancel on every
+codeword. But the audit took any form with share terms for a blinded value, and so gave the adversary a pad that passed between two servers outside it. The protocol was not at fault.
+
+A key pad message now counts as a blinded value only if its share terms do not cancel on the recorded shares. `TestLateKeyPadIsNoBlindedValue` forces that order of messages, and reports the same
+leak under the old rule. The failed run kept no transcript, so that it had this cause is inferred from the equal symptom. The 2,000 repairs have not been repeated with the new rule.

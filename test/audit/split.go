@@ -27,6 +27,8 @@ type sentVector struct {
 	form linearForm
 	// isLane is set for data symbols under the pads of lanes, of which the adversary must not see all.
 	isLane bool
+	// isKeyPad is set for the symbols of a message of repair.KindKeyPad.
+	isKeyPad bool
 }
 
 // transcript is the part of a recording whose vectors have one width. The audit assumes only how
@@ -164,7 +166,7 @@ func (s *splitter) addVectors(m *message, sentWidths map[uint64]int) bool {
 			return false
 		}
 		part := parts[position%len(parts)]
-		part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length], isLane: part.isLane})
+		part.transcript.vectors = append(part.transcript.vectors, &sentVector{sender: m.sender, receiver: m.receiver, symbols: symbols[:part.length], isLane: part.isLane, isKeyPad: delivery.Kind == repair.KindKeyPad})
 		sentWidths[symbols[0]], symbols = part.transcript.width, symbols[part.length:]
 	}
 	return true

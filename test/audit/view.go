@@ -42,6 +42,25 @@ func (a *adversary) listOwnShares(config *topology.Config) mrlrc.ShareSet {
 	return indexes
 }
 
+// isBlindedValue reports whether seesBlinded includes v. A relay that is also a collector can receive the blinded result before
+// the last word of its pad. The regression then explains the pad as that result minus the relay's share, so the form of a pad can have
+// share terms. Such a pad is excluded only if those terms cancel in every column.
+func (t *transcript) isBlindedValue(v *sentVector) bool {
+	if v.isLane || !v.form.dependsOnShares() {
+		return false
+	}
+	if !v.isKeyPad {
+		return true
+	}
+	sum := make([]uint64, t.width)
+	for laneIndex, l := range t.lanes {
+		for index, share := range l.shares {
+			gf64.MulAdd(sum[:len(share)], share, v.form[clientID][laneIndex*len(l.shares)+index])
+		}
+	}
+	return !isZero(sum)
+}
+
 func (a *adversary) listVisibleForms(t *transcript) []linearForm {
 	servers := map[topology.ServerID]bool{}
 	for _, server := range a.servers {
@@ -49,7 +68,7 @@ func (a *adversary) listVisibleForms(t *transcript) []linearForm {
 	}
 	var forms []linearForm
 	for _, v := range t.vectors {
-		if servers[v.sender] || servers[v.receiver] || a.seesBlinded && !v.isLane && v.form.dependsOnShares() ||
+		if servers[v.sender] || servers[v.receiver] || a.seesBlinded && t.isBlindedValue(v) ||
 			slices.Contains(a.links, link{v.sender, v.receiver}) || slices.Contains(a.links, link{v.receiver, v.sender}) ||
 			slices.Contains(a.trunks, trunk{v.sender.Group, v.receiver.Group}) || slices.Contains(a.trunks, trunk{v.receiver.Group, v.sender.Group}) {
 			forms = append(forms, v.form)
