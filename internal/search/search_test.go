@@ -45,10 +45,17 @@ func moveObject(t *testing.T, client *coset.Client, from, to string) {
 	require.NoError(t, err)
 }
 
+// waitForFetchedBytes returns FetchedBytes after a second of virtual time. A read returns before its spare shares are counted.
+func waitForFetchedBytes(client *coset.Client) int64 {
+	time.Sleep(time.Second)
+	return client.GetStatistics().FetchedBytes
+}
+
 func TestRepeatedSearchesMatchAModel(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		writer, client := clienttest.Open(t, cluster, coset.Options{}), clienttest.Open(t, cluster, coset.Options{})
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		writer, client := clienttest.Open(t, cluster, coset.Options{}), clienttest.OpenOnLab(t, lab, coset.Options{})
 		type values struct{ tag, metadata string }
 		random, model, directory := rand.New(rand.NewPCG(1, 2)), map[string]values{}, t.TempDir()
 		drawText := func(prefix string, count int) string { return fmt.Sprint(prefix, random.IntN(count)) }
@@ -86,10 +93,14 @@ func TestRepeatedSearchesMatchAModel(t *testing.T) {
 		}
 
 		query := Query{IndexDirectory: directory, Metadata: []Term{ParseTerm("sample")}}
-		keys, fetchedBytes := findKeys(t, client, query), client.GetStatistics().FetchedBytes
+		keys, fetchedBytes := findKeys(t, client, query), waitForFetchedBytes(client)
 		require.Len(t, keys, len(model))
 		require.Equal(t, keys, findKeys(t, client, query))
-		require.Equal(t, fetchedBytes, client.GetStatistics().FetchedBytes)
+		require.Equal(t, fetchedBytes, waitForFetchedBytes(client), "share bytes after a repeated search")
+		// A new client has the index file, but no cached version that could hide a read.
+		newClient := clienttest.OpenOnLab(t, lab, coset.Options{})
+		require.Equal(t, keys, findKeys(t, newClient, query))
+		require.Zero(t, waitForFetchedBytes(newClient), "share bytes of a new client")
 		require.Empty(t, findKeys(t, client, Query{IndexDirectory: directory, Tags: query.Metadata}))
 
 		paths, err := filepath.Glob(filepath.Join(directory, "*"))
