@@ -49,7 +49,8 @@ func RenewAll(ctx context.Context, client *catalogclient.Client, request keyrene
 			reportProgress(dueCount)
 		case time.Now().After(deadline) && (!hasBatch(status) || time.Since(deadline) > maxBatchDuration):
 			return errcode.New(errcode.Unavailable, "the renewal has made no progress for %s, with %d segments left, and continues in the background; "+
-				"it waits for uploads, moves, a paused repair and release-lost-shares, and needs enough servers for a write, so check coset status", timeout, dueCount)
+				"it waits for uploads, moves, a paused repair and release-lost-shares, and while there are too few servers or too few verified shares for a write, "+
+				"so check coset status", timeout, dueCount)
 		}
 	}
 	return err

@@ -11,6 +11,7 @@
 - [Review of the code and the changed tests for extents and lanes](extents-and-lanes-code.md)
 - [The fault campaign](fault-campaign.md)
 - [Review of late writes and pinned ranges](gateway-rules-check.md)
+- [Access and daily work at 19bc9a52](guards-check.md)
 - [The cost of the defences against lying servers](integrity-costs.md)
 - [Review of limited keys, locks and the changed tests](keys-and-locks-code.md)
 - [A second proof of repair with lanes](lanes-proof.md)
@@ -20,6 +21,7 @@
 - [Check of the design of the new formats](new-formats-check.md)
 - [Thirteenth promise check: the index, the deletion queue, the lineage and the upgrade](promise-check-2.md)
 - [Fourteenth promise check: grouped writes, kept shares, the gateway and full disks](promise-check-3.md)
+- [Reads and writes under faults, at 19bc9a52](promise-check-4.md)
 - [The independent promise check](promise-check.md)
 - [Check of the proofs](proof-check.md)
 - [Reads during a rebuild on a busy link](reads-during-rebuild.md)

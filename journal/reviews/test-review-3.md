@@ -43,3 +43,39 @@ after 200 ms, that affected denials, invalid requests and provisional refusals.
 A client now cancels only the attempts that are still dialing, and waits for the others, each for at most its timeout of 10 s. The refusal is definite if each
 was refused too or reached a follower. A stored result waits for nothing, and neither does a server's own mutation. The cost: beside a frozen voter that has received
 the request, a refusal becomes an unknown outcome after up to 10 s, and not at once. `TestRefusalIsDefiniteOnlyIfNoAttemptCanCommit` has nine cases.
+
+### A second check of that change
+
+A model that did not write f0276f65 read the client's call and the server's handler, and found no path on which a definite refusal can commit.
+
+| Result of another attempt | The client's conclusion | Why it holds |
+|---|---|---|
+| Cancelled while dialing | Not sent | The dial's context is checked before the request is sent. A later attempt counts as in flight |
+| A reply without a value | Not executed | After a proposal reaches Raft, a lost leadership, an expired lease, a missing delete mark and too few copies of a lock are all unknown outcomes. Only a proposal that is still queued is refused |
+| A provisional refusal | Not executed | It is that attempt's final result, and nothing repeats the attempt. This is the only result that the change newly accepts |
+| A stored result, an interruption or a timeout | Unknown outcome | This is conservative for a stored refusal |
+
+A stale request gets a new request ID only if no attempt was ambiguous, so it cannot be executed twice. As before, a definite refusal trusts the voters that answer.
+
+## The audit's narrower view of blinded values (4d0618f1)
+
+The audit reported a [leak of the key](../decisions/secrecy-audit.md#a-false-leak-of-the-key), and the rule `isBlindedValue` now withholds one message from the adversary. A model that did not write the rule checked it. The rule is right.
+
+- **The message is outside the claim.** The key's claim covers the views of servers with rank below k. The proof adds the blinded word `u = c + p`, and the pad only at the adversary's indexes.
+  The message is `p[i]`, between two servers of an index outside them. With `u[i]` it is the share `c[i]`, so no pad could be safe against that view.
+- **The order of arrival decided the former verdict.** The same pad with the same symbols was never shown if its last word arrived before the result. The rule gives both orders the same view.
+- **It hides no share.** It applies only to messages of the kind `KindKeyPad` whose share terms are zero in every column, so their symbols are a function of draws alone. A pad with a share added stays visible.
+  The rule does not affect what servers, links and trunks see, which is all that the claims cover.
+
+| Run of `TestLateKeyPadIsNoBlindedValue`, once each | Result |
+|---|---|
+| The former rule | Fails: 1 dimension leaks to the 56 servers that fill zones, as in the failed audit |
+| A rule that hides every key pad | Fails at its control |
+| A new control, in which the adversary taps the pad's link | The key leaks, as it must |
+
+**Not shown:** that the failed run had this cause, because it kept no transcript. This review did not repeat the 2,000 repairs of `TestCluster` with `-full`.
+
+## The file size in the test of a large local rebuild (f604ff09)
+
+`TestLargeLocalRebuildIsVerifiedOrReplacedAtOnce` is as strict as before. The small code has 14 - 2 = 12 data symbols, so its file is still 52 MB. The default code has 42, so its file is 182 MB, with the same share length.
+The timeout and the assertions are unchanged, and a new one requires a share of 4 MiB, the size from which the product verifies at once. This review did not run it with `-full`.

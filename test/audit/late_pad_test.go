@@ -57,8 +57,18 @@ func TestLateKeyPadIsNoBlindedValue(t *testing.T) {
 		pad := late[len(late)-1]
 		require.Equal(t, relay, pad.sender)
 		require.True(t, pad.form.dependsOnShares())
-		c.addTranscript(keys, false)
+		c.addTranscript(keys, true)
 		c.requireSecrecy()
+
+		// Control: the pad is still visible on its link, where it reveals the key to an adversary of rank k-1 that sees the blinded result.
+		leakedRank := 0
+		for _, a := range c.listChosenAdversaries() {
+			if a.target == keySecret {
+				a.links = []link{{pad.sender, pad.receiver}}
+				leakedRank += c.getLeakedRank(a)
+			}
+		}
+		require.Positive(t, leakedRank)
 
 		// Control: a pad whose share terms do not cancel is still visible.
 		pad.form[clientID][c.getShareIndex(relay)] = 0

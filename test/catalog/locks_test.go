@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -14,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
@@ -130,6 +132,30 @@ func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
 		f.requireContents()
 		f.requireLocked(bucket, "key")
+	})
+}
+
+func TestKnownBugLostVersionCanBeLocked(t *testing.T) {
+	runWithOptions(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{Retention: 5 * time.Second}}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.putObjects("lost")
+		info, err := f.client.Stat(f.Context(), bucket, "lost")
+		require.NoError(t, err)
+		file := f.writeBackup()
+		f.runCommand(0, "rm", "--purge", bucket+"/lost")
+		time.Sleep(15 * time.Second) // The retention ends, and the shares are erased.
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		output := f.runCommand(base.ExitRefused, "admin", "list-unreadable")
+		require.Contains(t, output, "lost keys: 1;")
+		require.Contains(t, output, "a locked version can be deleted only after its retention date")
+
+		f.lockKeys("lost")
+		results, err := f.client.DeleteVersions(f.Context(), bucket, []coset.Deletion{{Key: "lost", Version: info.Version}})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) {
+			assert.NotErrorIs(t, results[0].Err, coset.ErrLocked, "a lock that was set after the loss prevents the deletion")
+		})
 	})
 }
 

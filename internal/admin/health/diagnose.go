@@ -111,7 +111,7 @@ func (r *Report) adviseOnUnreadableFiles() string {
 	case r.hasStandby():
 		return "delete nothing: " + StandbyAdvice
 	default:
-		return "every server is up, so run coset admin list-unreadable, then write those keys again or delete them"
+		return "every server is up, so run coset admin list-unreadable, then write those keys again or delete them; a locked version can be deleted only when its lock ends"
 	}
 }
 

@@ -121,7 +121,7 @@ func printRestoreSteps(output io.Writer, path string, restore *backup.Restore) e
   2. Copy the file into the data directory of each new voter, under the name %q: %v
   3. Start the servers. The catalog finds the shares that have moved since the backup.
   4. Run 'coset admin accept-lost-commits --confirm'. Until then, buckets that may have changed since the backup refuse reads.
-  5. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost.
+  5. Run 'coset admin list-unreadable', and write again or delete the keys that it lists as lost. Do not lock them: a lock prevents the deletion.
   6. Run 'coset admin publish-certificates ca/issued', for limited keys too, so that labs and servers can fetch their newer certificates.
   7. Repeat the writes, deletes, bucket settings, quotas and maintenance marks that came after the backup.
   8. Run 'coset admin release-lost-shares --confirm' once no newer backup can turn up. Then repeat the purges and drains.

@@ -68,7 +68,8 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 					"so keep those keys and repeat the command later", keyCount, lostCount)
 			case keyCount > 0:
 				return errcode.New(errcode.Unavailable, "lost keys: %d; every server answers, so write them again or delete them, "+
-					"and abort the uploads; where only the tags are lost, keep the key and run coset tag replace", keyCount)
+					"and abort the uploads; where only the tags are lost, keep the key and run coset tag replace; "+
+					"a locked version can be deleted only after its retention date, and with its legal hold off", keyCount)
 			}
 			return printReadableVerdict(command, cluster, flags.Timeout)
 		}),
