@@ -136,6 +136,9 @@ func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 }
 
 func TestKnownBugLostVersionCanBeLocked(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the restore takes over a minute under the race detector")
+	}
 	runWithOptions(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{Retention: 5 * time.Second}}, func(t *testing.T, f *fixture) {
 		f.runCommand(0, "bucket", "versioning", bucket, "on")
 		f.putObjects("lost")
