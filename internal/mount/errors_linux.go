@@ -28,6 +28,7 @@ func (r refusal) Error() string { return fmt.Sprintf("%s (%v)", r.reason, r.numb
 
 var (
 	errUploading = refusal{syscall.EBUSY, "the file is being written; close it first"}
+	errReplaced  = refusal{syscall.ESTALE, "the file was replaced or deleted while it was open for writing"}
 	errKilled    = refusal{syscall.EIO, "a signal killed the writing program, so its writes since the last fsync or close are not stored"}
 )
 

@@ -151,8 +151,7 @@ func (f *file) isLinked() bool {
 
 // addWriter retires the inode and returns nil if it has a reader.
 func (f *file) addWriter(ctx context.Context) *writer {
-	handle := &writer{file: f}
-	handle.recordCaller(ctx)
+	handle := &writer{file: f, holders: newHolders(getThreadID(ctx))}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.readerCount > 0 {

@@ -99,10 +99,15 @@ func (f fixture) runScript(script string) string {
 	return string(output)
 }
 
-func TestMount(t *testing.T) {
+func startLab(t *testing.T) *clustertest.Lab {
 	mounttest.SkipWithoutFUSE(t)
 	lab := clustertest.Start(t, clustertest.Options{}).Administrator
 	require.NoError(t, openClient(t, lab).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
+	return lab
+}
+
+func TestMount(t *testing.T) {
+	lab := startLab(t)
 	for name, test := range map[string]func(fixture){
 		"open file keeps its version":      testOpenFileKeepsVersion,
 		"close and fsync commit":           testCloseAndFsyncCommit,
@@ -114,6 +119,9 @@ func TestMount(t *testing.T) {
 		"killed writer stores nothing":     testKilledWriterStoresNothing,
 		"exec commits a closed descriptor": testExecCommitsClosedDescriptor,
 		"redirection commits once":         testRedirectionCommitsOnce,
+		"shared descriptor commits once":   testSharedDescriptorCommitsOnce,
+		"killed job stores nothing":        testKilledJobStoresNothing,
+		"last close reports the failure":   testLastCloseReportsFailure,
 		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
 	} {
 		t.Run(name, func(t *testing.T) { test(startMount(t, lab)) })
@@ -205,7 +213,11 @@ func testStaleDescriptorChangesNoKey(f fixture) {
 
 		opened = f.openFile(name, os.O_WRONLY|os.O_APPEND)
 		require.NoError(f, os.Remove(f.getPath(name)))
-		require.Error(f, errors.Join(modify(opened), opened.Close()), name)
+		err := errors.Join(modify(opened), opened.Close())
+		require.Error(f, err, name)
+		if name == "append" {
+			require.ErrorIs(f, err, syscall.ESTALE)
+		}
 		require.NoFileExists(f, f.getPath(name))
 	}
 

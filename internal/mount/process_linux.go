@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/procfs"
@@ -39,6 +40,36 @@ func getProcessID(threadID uint32) uint32 {
 	return threadID
 }
 
+// readNumber returns the number that follows label in a file of /proc, or 0 if /proc does not tell.
+func readNumber(path, label string, base int) uint32 {
+	contents, _ := os.ReadFile(path)
+	_, rest, _ := strings.Cut("\n"+string(contents), "\n"+label+":\t")
+	digits, _, _ := strings.Cut(rest, "\n")
+	number, _ := strconv.ParseUint(digits, base, 32)
+	return uint32(number)
+}
+
+func getParentID(processID uint32) uint32 {
+	return readNumber(fmt.Sprintf("/proc/%d/status", processID), "PPid", 10)
+}
+
+// listProcessesSince returns every process that has started since the given time, and possibly older ones.
+// The start time in stat cannot be read during an execve. The time of /proc/PID is that of its first lookup, which is never earlier.
+func listProcessesSince(since time.Time) (processIDs []uint32) {
+	const clockTolerance = time.Second
+	entries, _ := os.ReadDir("/proc")
+	for _, entry := range entries {
+		processID, err := strconv.ParseUint(entry.Name(), 10, 32)
+		if err != nil {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && info.ModTime().After(since.Add(-clockTolerance)) {
+			processIDs = append(processIDs, uint32(processID))
+		}
+	}
+	return processIDs
+}
+
 // isKilled reports whether a signal is terminating the process. It is false if /proc does not tell.
 func isKilled(processID uint32) bool {
 	// An exit frees the memory before it closes the files. Reading stat during an execve would deadlock, because that closes files under its lock.
@@ -60,16 +91,15 @@ func (s *fileSystem) getPath(key string) string {
 	return filepath.Join(s.Directory, strings.TrimPrefix(key, s.Prefix))
 }
 
-// hasWritableDescriptor reports whether the process of threadID has path open for writing. It is false if /proc does not tell.
+// hasWritableDescriptor reports whether the process has path open for writing, with none of excludedFlags. It is false if /proc does not tell.
 // It sends no request to the mount.
-func hasWritableDescriptor(threadID uint32, path string) bool {
-	descriptorDirectory := fmt.Sprintf("/proc/%d/fd", threadID)
-	links, _ := os.ReadDir(descriptorDirectory)
+func hasWritableDescriptor(processID uint32, path string, excludedFlags uint32) bool {
+	links, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
 	return slices.ContainsFunc(links, func(link os.DirEntry) bool {
-		if target, _ := os.Readlink(filepath.Join(descriptorDirectory, link.Name())); target != path {
+		if target, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%s", processID, link.Name())); target != path {
 			return false
 		}
-		info, err := link.Info()
-		return err == nil && info.Mode()&0o200 != 0
+		flags := readNumber(fmt.Sprintf("/proc/%d/fdinfo/%s", processID, link.Name()), "flags", 8)
+		return flags&syscall.O_ACCMODE != syscall.O_RDONLY && flags&excludedFlags == 0
 	})
 }

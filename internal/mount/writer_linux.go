@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -26,9 +27,8 @@ type writer struct {
 	// upload is nil while every written byte is acknowledged, and after a failure.
 	upload *upload
 	// err is the first failure. Every later write, fsync and close returns it.
-	err error
-	// threadID and processID are those of the last write, or of the open.
-	threadID, processID uint32
+	err     error
+	holders holders
 }
 
 // upload is a running Put. info and err are set before done is closed.
@@ -39,6 +39,15 @@ type upload struct {
 	err  error
 }
 
+func (u *upload) hasFailed() bool {
+	select {
+	case <-u.done:
+		return u.err != nil
+	default:
+		return false
+	}
+}
+
 var _ interface {
 	fs.FileReader
 	fs.FileWriter
@@ -46,13 +55,6 @@ var _ interface {
 	fs.FileFsyncer
 	fs.FileReleaser
 } = (*writer)(nil)
-
-// recordCaller resolves the process now, because the thread may end before the file is closed.
-func (w *writer) recordCaller(ctx context.Context) {
-	if threadID := getThreadID(ctx); threadID != w.threadID {
-		w.threadID, w.processID = threadID, getProcessID(threadID)
-	}
-}
 
 // startUpload starts a version that begins with the size bytes of the current one.
 func (w *writer) startUpload(conditions coset.Conditions) error {
@@ -70,6 +72,10 @@ func (w *writer) startUpload(conditions coset.Conditions) error {
 	go func() {
 		defer close(started.done)
 		started.info, started.err = f.system.putObject(key, input, isAppend, conditions)
+		// An append reads the version IfMatch, which another client can replace or delete at any step.
+		if isAppend && errors.Is(started.err, coset.ErrNotFound) {
+			started.err = fmt.Errorf("%w: %w", errReplaced, started.err)
+		}
 		input.CloseWithError(started.err)
 	}()
 	return nil
@@ -84,7 +90,7 @@ func (s *fileSystem) putObject(key string, input io.Reader, isAppend bool, condi
 		}
 		defer previous.Close()
 		if previous.GetInfo().Version != conditions.IfMatch {
-			return coset.ObjectInfo{}, refusal{syscall.ESTALE, "the file was replaced while it was open for writing"}
+			return coset.ObjectInfo{}, errReplaced
 		}
 		if tags, _, err = s.Client.GetTags(s.ctx, s.Bucket, key, conditions.IfMatch); err != nil {
 			return coset.ObjectInfo{}, err
@@ -127,7 +133,7 @@ func (w *writer) reportError(operation string, err error) syscall.Errno {
 func (w *writer) Write(ctx context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.recordCaller(ctx)
+	w.holders.recordWriter(getThreadID(ctx), w.file.system.getPath(w.file.getInfo().Key))
 	if err := w.appendData(data, offset); err != nil {
 		return 0, w.reportError("write", w.finishUpload(err))
 	}
@@ -176,21 +182,21 @@ func (w *writer) Read(context.Context, []byte, int64) (fuse.ReadResult, syscall.
 }
 
 // Flush is called at the close of every descriptor, also of the duplicates that a redirection or a fork makes.
-// It commits unless the closing or the writing process still has one, whose close then does. If the writing process was killed, it aborts.
+// It commits unless a process still has one, whose close then does. It aborts if a tracked holder or the last one was killed.
 func (w *writer) Flush(ctx context.Context) syscall.Errno {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	system, key, closerID := w.file.system, w.file.getInfo().Key, getProcessID(getThreadID(ctx))
+	defer w.holders.recordClose(closerID, system.getPath(key))
 	if w.upload == nil {
 		return w.reportError("close", w.err)
 	}
-	system, key := w.file.system, w.file.getInfo().Key
 	// With several writers, a descriptor in /proc may belong to another one.
-	isRetained := len(system.listWrittenFiles(key)) == 1 &&
-		(hasWritableDescriptor(getThreadID(ctx), system.getPath(key)) || hasWritableDescriptor(w.processID, system.getPath(key)))
+	isRetained := len(system.listWrittenFiles(key)) == 1 && w.holders.hasDescriptor(closerID, system.getPath(key))
 	// This check comes second, because a process that is killed in between loses its descriptors.
-	if isKilled(w.processID) {
+	if w.holders.hasKilledProcess() || !isRetained && isKilled(closerID) {
 		return w.reportError("close", w.finishUpload(errKilled))
-	} else if isRetained {
+	} else if isRetained && !w.upload.hasFailed() {
 		return 0
 	}
 	return w.reportError("close", w.finishUpload(nil))

@@ -121,6 +121,7 @@
 - [A read timed out although a needed server had been reachable for 5 s](client/failed-dial-repeated-late.md)
 - [Frozen servers stopped all uploads and doubled a gateway's memory](client/frozen-servers-stall-uploads.md)
 - [The largest timeout failed reads on a healthy cluster](client/largest-timeout-overflows.md)
+- [A mount stored the fragment of a killed job](client/mount-commits-before-last-close.md)
 - [A descriptor of a replaced file overwrote its replacement](client/mount-descriptor-overwrites-replacement.md)
 - [A read refused after a wrong move and another move (one case is open)](client/read-after-wrong-moves.md)
 - [Gets failed when 32 processes started on a 10 Mbit/s link](client/read-times-out-despite-progress.md)

@@ -28,10 +28,26 @@ One file per 16 MiB of the memory limit has a stream with read-ahead, until it i
 A writer streams into one `Put`. A refused write aborts it, so the old version stays and `close` fails too. A write after a commit starts
 another `Put`, which copies the committed version under `IfMatch`. An `ftruncate` has [the same condition](../bugs/client/mount-descriptor-overwrites-replacement.md).
 
+### The last close
+
 FUSE sends a flush at every `close`, and the release comes too late to report an error. A commit at every flush would store an empty version
-for `tool > file`, which a write-once bucket then keeps, and a partial one at every fork. So **a flush commits unless `/proc` shows that the
-closing or the last writing process has another writable descriptor of the file**. The close of such a duplicate therefore succeeds before
-the acknowledgement. Where `/proc` does not tell, every flush commits. A program that exits without `close` gets no error; only the mount's log has it.
+for `tool > file`, which a write-once bucket then keeps, and a partial one at every fork. So **a flush commits unless `/proc` shows that a
+process still has a writable descriptor of the file**. The close of such a duplicate therefore succeeds before the acknowledgement, unless the
+upload has already failed. [Checking only the closer and the last writer](../bugs/client/mount-commits-before-last-close.md) was wrong.
+
+| Process | Descriptors that count |
+|---|---|
+| The closer, the opener, each writer, and a writer's ancestors that shared the file at its first write | All |
+| Any other that has started since the open | Those without `O_CLOEXEC`. Otherwise a fork by another thread of a workflow engine would take the commit and its error from the writer's `close` |
+
+The second row costs one `lstat` per process of the machine, at closes for which the first row finds nothing.
+
+A flush commits too early if the key is open for writing twice on the mount, because `/proc` does not tell the opens apart; if the remaining holders
+are in another PID or mount namespace or belong to another user; if they are in neither row; or if one forks and exits, or moves its descriptor, during the scan.
+
+Only the last `close` gets the commit's error. A shell ignores it, and so does a program that exits without `close`; only the mount's log has it then.
+That includes `sh -c 'tool > file'` in dash, which opens the file itself, whereas bash lets the child open it. In `command | cat > file`, `cat` closes last and reports it.
+A background child that inherits the descriptor delays the commit until it exits.
 
 ### A killed writer
 
@@ -43,7 +59,8 @@ The kernel flushes the descriptors of a killed process like any others, so its p
 | Store it only under a new name | Keeps the log of a killed job, but has the last two faults |
 | **Store nothing after the last `fsync` or `close`** | Chosen. It is what a killed `coset put` does. The mount logs it, and a parent that still has the descriptor gets EIO. The log of a killed job is lost |
 
-A flush aborts if `/proc` shows that a signal is ending the process of the last write. A program that catches the signal and closes or exits stores
+A flush aborts if `/proc` shows that a signal is ending the opener, a writer or such an ancestor while it has the file, or the last holder.
+Another process that has written nothing may be killed without effect. A program that catches the signal and closes or exits stores
 its file, and so does one whose exit code the mount cannot read: in another PID namespace, or setuid.
 
 `mkdir` stores an empty object under `name/`. A directory rename returns EXDEV, so `mv` copies and deletes.
