@@ -46,7 +46,7 @@ A flush commits too early if the key is open for writing twice on the mount, bec
 are in another PID or mount namespace or belong to another user; if they are in neither row; or if one forks and exits, or moves its descriptor, during the scan.
 
 Only the last `close` gets the commit's error. A shell ignores it, and so does a program that exits without `close`; only the mount's log has it then.
-That includes `sh -c 'tool > file'` in dash, which opens the file itself, whereas bash lets the child open it. In `command | cat > file`, `cat` closes last and reports it.
+That includes `sh -c 'tool > file'` in dash, which opens the file itself, whereas bash lets the child open it. In `command | cat > file`, `cat` closes last and reports it, but also stores the output of a killed `command`.
 A background child that inherits the descriptor delays the commit until it exits.
 
 ### A killed writer
