@@ -143,3 +143,17 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 - A file that is being written gives EBUSY on the same mount, not its previous version.
 - A file hides a directory of the same name. Keys that are not valid paths are hidden. A listing logs both.
 - Mounts by a user other than root, under a prefix grant, and on macOS are untried or absent.
+
+## On a quiet machine
+
+At 4d0618f1 on 32 vCPUs, with the suites `mount-reads` and `mount-listing`. Cells are medians and ranges of 3 alternating runs. The advantage over rclone that a loaded machine showed is mostly gone.
+
+| Work | `coset mount` | Comparison | Ratio; target |
+|---|---|---|---|
+| `cat` of 1 GB, MB/s | 270 (243 to 296) | rclone on MinIO: 247 (239 to 252) | 1.09; 2 |
+| Reads of 32 KiB, MB/s | 132 (86 to 141) | rclone: 245 (238 to 248) | 0.54; 2 |
+| A region query, ms | 33 (31 to 34) | rclone: 45 (44 to 56) | 1.35; 2 |
+| A copy to tmpfs, MB/s | 199 (192 to 262) | `coset get`: 1,343 (1,168 to 1,396) | 0.15; 0.8 |
+| `ls` of 100,000 files, s | 1.08 (1.02 to 1.10) | | Under 3 s |
+
+A repeated `coset find` over those files took 0.49 s (0.44 to 0.54).

@@ -83,3 +83,8 @@ So small files are costly for a recipient: each of 54 servers asks two voters ab
 - A share server asks per segment, also for the 250 stored parts of an old file. A question per version would need a second kind of evidence.
 - A server takes at most a million revocations. A lying catalog or an administrator of several buckets can fill that, and `grant revoke` then exits with 4.
 - `--to` accepts a name that no lab has, because enrolment is offline.
+
+## Lookups on a quiet machine
+
+`BenchmarkLookup` of `test/grants` at 4d0618f1, with 100,000 grants on 32 vCPUs. With a round trip of 20 ms, the last 7 rounds took 22.9 to 23.2 ms without grants, the same for a certificate's holder, and 23.5 to 24.0 ms for a
+recipient: 1.03 times. One round without any delay took 2.9, 2.9 and 3.3 ms, so a recipient pays about 0.4 to 0.8 ms, which is 13% on loopback.

@@ -37,3 +37,8 @@ One upload on a link of 10 Gbit/s is 11% slower, because one group's transfer no
 with 100 and 65 seeks per GB. A part that arrives during a commit waits for it, and the last parts of a file wait up to 50 ms for successors that never come.
 
 The disks are shared by all labs, and one upload with client delays kept its 75 disks 60% busy before and 13% after. So the seeks decided.
+
+## On real processes
+
+`make bench-disks FLAGS='-files 10 -scenarios main'` at 19bc9a52 still counts 60 to 62 write seeks per GB in three runs, against 195 to 202 for 790e806, alternated. So this change gains nothing in that benchmark, whose files are
+written one at a time. Its gain is shown only in virtual time.

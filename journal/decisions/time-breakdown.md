@@ -104,7 +104,7 @@ pauses for half of every 100 ms. A cell is one run unless it has a range. The la
 stolen time and 250 MB with it, so the start of a transfer is part of that. The client's window is not the cause: its model fills 97% of a link while a zone pauses for 60% of the time
 (`TestPausesOfOneMachineDoNotCloseWindow`). Virtual time has no cost of computing and no tunnel, and these runs had one gateway. The runs did show that two uploads cost 90 to 185 seeks per GB.
 
-## What stands in the way
+### What stood in the way after the third run
 
 | Gap | Measurement |
 |---|---|
@@ -122,3 +122,26 @@ the mix read 849 MB/s with a median of 2.7 s, cold ranges reached 70 per second,
 ## With bounded voters and windows that survive pauses
 
 Two fixes came from models in virtual time, and only the full size can confirm them. Do 9,000 new clients reach 2,660 operations/s now? And does a group's rebuild leave the throttle on machines with stolen time?
+
+The code is fb722df2 with the changes of b80ffbdc. Each group had 8 cores, and so had each of 45 client machines. The small files ran first, on an empty catalog, for 60 s each with new processes of 20 clients.
+Then 20 of those machines ran a gateway each, with twice the cores of the earlier runs. The median machine lost 3 to 9% of its time to the hypervisor, and the worst 49%. It is one run, and the limits are those of the previous table.
+
+| Phase | Time; limit | Half; 90%; last | Requests: p50; p99 | Until the 90%: computing; disks; sending, per median machine | Waiting for | Why the last were last |
+|---|---|---|---|---|---|---|
+| 9,000 new clients at 266/s | | | Read 94; 217 ms, against 47. Write 194; 356 ms, against 74. None of 16,554 failed | Clients 9%, servers 13%; 11%, voters 92% | The voters' syncs | No tail |
+| The same at 2,660/s | | Clients: 62; 64; 67 s | Read 82; 664 ms. Write 318; 1,476 ms. None of 160,357 failed | Clients 31%, servers 39%; 48%, voters 98%. The busiest voter used 1.0 cores | The read log: about 440 goroutines on all voters, and 200 in the consensus layer, against 77,000 before | Slower machines, with 33 to 49% stolen |
+| Write 203 GB | 120 s; 28 s | Clients: 79; 97; 120 s | A file: 13; 44 s | Gateways about 20%, servers 19%; 10%, voters 65%; up to 1.8 Gbit/s | 17 of a gateway's 20 parts wait for their extent's acknowledgement | The two machines with the most stolen time, 36 and 29% |
+| Read them | 64 s; 19 s | Clients: 44; 57; 64 s | A file: 8; 21 s | Gateways about 29%, servers 14%; 9%; 1.0 Gbit/s | 11 fetches per gateway wait, with 0.06 reads per server on disk: the network | The three machines with the most stolen time, 21 to 32% |
+| 300 cold ranges/s | | | 40; 179 ms, against 47 | Servers 7%; 40 seeks/s | Disks | |
+| Lose a group plus 2, beside the ranges for 45 s | 97 s; 10 s | Disks: 71; 91; 94 s | 45; 162 ms; none of 13,403 failed | Servers 21%; 15%; 0.27 Gbit/s | Per server, 4.8 steps wait for a link's window, 2.3 for the cores' account and 2.2 for a message | Not shown. The last 50 s sent a third of the rate of the first 45 |
+
+The first answer is yes: the catalog carries 2,660 operations/s from a cold start, and the leader did not change after the cluster's start. That was 600 servers and 18,000 files, not 990 and 20 million.
+The second is no. The rebuild sent 0.37 Gbit/s per machine in its first 45 s, and took as long as before. A single server's rebuild was not repeated.
+
+## What stands in the way
+
+| Gap | Measurement |
+|---|---|
+| Transfers take 3 to 3.5 times their limit until the 90% | No resource is over a third busy but the voters' disks. An upload advances at the pace of the slowest of its 5 machines, and [one pausing group halves it](sync-groups.md) |
+| A group plus 2 takes 10 times its limit | Half of the waiting steps wait for a link's window, and a quarter for cores, while machines are 21% busy. [The model](rebuild-on-machines.md) gained 8 times from the fix of the windows, and the machines did not, so it still lacks a condition |
+| Small files take 2 to 4 times their limit at the median | Each first read and each write waits for a sync on voters whose disks are over 90% busy |

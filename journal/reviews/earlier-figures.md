@@ -334,3 +334,16 @@ have 190 MB in progress. Raise the limit if the links stay idle.
 ## The mix beside MinIO, at fca1962
 
 Three alternating runs gave 1.54 (1.32 to 1.57) times MinIO's rate, and 790e806 gave 0.58 (0.42 to 0.87). MinIO itself varied from 1,332 to 2,350 MB/s.
+
+## Repair in one process, before the last changes of 0.5.0
+
+CPU-seconds of all participants per rebuilt GB, in one process, without handshakes and the targets' writes. These are medians of 3 alternating runs on 32 overloaded vCPUs (Intel).
+
+| Work | 0.4.0 | 40 groups | 5 groups |
+|---|---|---|---|
+| A group | 79 | 47 | 48 |
+| One server, without its check | 286 | 106 | 228 |
+
+    go test ./internal/repair -run '^$' -bench Job
+
+[rebuild-on-machines.md](../decisions/rebuild-on-machines.md) has later runs on another processor.
