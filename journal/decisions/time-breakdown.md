@@ -142,6 +142,6 @@ The second is no. The rebuild sent 0.37 Gbit/s per machine in its first 45 s, an
 
 | Gap | Measurement |
 |---|---|
-| Transfers take 3 to 3.5 times their limit until the 90% | No resource is over a third busy but the voters' disks. An upload advances at the pace of the slowest of its 5 machines, and [one pausing group halves it](sync-groups.md) |
+| Transfers take 3 to 3.5 times their limit until the 90% | No resource is over a third busy but the voters' disks. An upload advances at the pace of the slowest of its 5 machines, and one pausing group halves its rate in virtual time |
 | A group plus 2 takes 10 times its limit | Half of the waiting steps wait for a link's window, and a quarter for cores, while machines are 21% busy. [The model](rebuild-on-machines.md) gained 8 times from the fix of the windows, and the machines did not, so it still lacks a condition |
 | Small files take 2 to 4 times their limit at the median | Each first read and each write waits for a sync on voters whose disks are over 90% busy |

@@ -347,3 +347,29 @@ CPU-seconds of all participants per rebuilt GB, in one process, without handshak
     go test ./internal/repair -run '^$' -bench Job
 
 [rebuild-on-machines.md](../decisions/rebuild-on-machines.md) has later runs on another processor.
+
+## Small files on disk, before the last changes of 0.5.0
+
+`coset bench --objects 2000 --duration 6s --concurrency 256` against `coset dev start`, on 32 vCPUs and one disk. Medians and ranges of 3 alternating runs:
+
+| Work | 0.4.0 | 0.5.0 |
+|---|---|---|
+| 4 KB, reads/s (`--read-share 1`) | 11,657 (8,240 to 12,126) | 10,021 (9,613 to 10,720) |
+| 4 KB, writes/s (`--read-share 0 --zipf 0`) | 3,434 (2,898 to 3,954) | 3,570 (3,363 to 3,775) |
+| 1 to 40 KB at 266 files/s in an open loop: read p99, ms | 9.3 (8.9 to 14.6) | 9.5 (8.3 to 9.8) |
+
+## The three versions on a shared disk
+
+[The manual's table](../../docs/benchmarks.md#three-versions) is from tmpfs, at 795b4f95. Two earlier sets of 3 alternating runs used the machine's disk, whose rate varies by a factor of 2 between runs. In the second set the
+virtual CPUs also waited 100 to 2,800 s for their host. Cells are the three runs.
+
+| Work | Set | 7e3a3ec | 790e806 | a96c1955 in set 1, and 19bc9a52 in set 2 |
+|---|---|---|---|---|
+| Large writes, MB/s | 1 | 246, 206, 211 | 450, 272, 259 | 395, 188, 241 |
+| | 2 | 152, 183, 367 | 342, 512, 482 | 136, 187, 349 |
+| Large reads, MB/s | 1 | 2,201, 2,411, 2,043 | 3,963, 3,173, 3,628 | 3,756, 3,497, 3,832 |
+| | 2 | 225, 1,584, 1,481 | 1,007, 2,733, 3,572 | 2,947, 3,661, 3,575 |
+| A group plus 2, s | 1 | 9.7, 7.8, 10.0 | 10.3, 12.3, 11.9 | 16.7, 18.7, 17.1 |
+| | 2 | 25.1, 10.2, 10.6 | 14.9, 11.0, 11.1 | 10.5, 9.5, 9.3 |
+
+Large writes on that disk were slower than 790e806's in all six pairs, and the cause was not found. On tmpfs their ranges overlap. The slow rebuild of set 1 [was fixed](../decisions/rebuild-on-machines.md).
