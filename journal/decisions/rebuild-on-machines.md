@@ -98,3 +98,7 @@ The profile with the large windows has no other large avoidable part:
 | CPU time | [70 for a server with `crypto/tls`](repair-memory.md#cpu-time) | [Lanes, job sizes and entropy](repair-lanes.md#cpu-time), each alone | TLS, its copies and the system calls |
 
 Virtual time needs this release's test cluster, so 790e806 has no figure in it, and the changes of the order were [measured only in part by themselves](repair-order.md#measurements).
+
+## One server per machine, with capped disks
+
+In the fleet's runs 15 servers share one machine's cores and tunnel, and the disks are a model. What do the rebuilds reach when each server has its own machine, and the hypervisor caps its disk? One machine cannot answer that.

@@ -79,3 +79,7 @@ The audit reported a [leak of the key](../decisions/secrecy-audit.md#a-false-lea
 
 `TestLargeLocalRebuildIsVerifiedOrReplacedAtOnce` is as strict as before. The small code has 14 - 2 = 12 data symbols, so its file is still 52 MB. The default code has 42, so its file is 182 MB, with the same share length.
 The timeout and the assertions are unchanged, and a new one requires a share of 4 MiB, the size from which the product verifies at once. This review did not run it with `-full`.
+
+## The repeated search
+
+9996a8e2 samples `FetchedBytes` after a virtual second, because a read returns before its 3 spare shares are counted. By reading, it is stricter: the equality, seed and workload are unchanged, and a new client must fetch no share either.
