@@ -62,3 +62,12 @@ The explanations below are inferred, not tested one by one.
 
 **Unexplained:** on that host, a gateway with several transfers sometimes became about 10 times slower for 30 s or more, while the disks were under 25% busy. It logged nothing, and its
 goroutines waited for few fetches. Scheduling delays may shrink the client's window, which reacts to delay. The delay relay has not been ruled out.
+
+## Beside capped disks
+
+| A server's rebuild, MB/s | `make bench-disks`, 3 runs | 75 machines with capped disks |
+|---|---|---|
+| 790e806 | 12 to 15 | 5 to 8 |
+| 0.5.0 | 31 to 35 | [21](rebuild-on-machines.md#one-server-per-machine-with-capped-disks), one run |
+
+The benchmark is 1.5 to 3 times too optimistic, and orders the two releases correctly. It rebuilds 63 MB on one machine, so more than the disks differs.

@@ -102,3 +102,16 @@ Virtual time needs this release's test cluster, so 790e806 has no figure in it, 
 ## One server per machine, with capped disks
 
 In the fleet's runs 15 servers share one machine's cores and tunnel, and the disks are a model. What do the rebuilds reach when each server has its own machine, and the hypervisor caps its disk? One machine cannot answer that.
+
+One run of d11c0aef on 75 machines of 4 cores, in 5 groups with 20 ms between zones. The servers were the ordinary binary on ext4, capped at 150 operations and 200 MB per second, with dropped page caches.
+Each held 4.9 GB of 203 GB, stored in S3 parts. Rates are the growth of the target's directory. No rebuild was run to its end.
+
+| Work | Measured | Target |
+|---|---|---|
+| A server without clients, over 110 s | 21 MB/s, rising from 17 to 26 | 150 |
+| The same rebuild beside 80 cold ranges per second, over 36 s | 26 MB/s. None of 3,240 ranges failed; p50 38 ms, and p99 2.9 s, with new gateways and no healthy run to compare | 90 |
+| A group, per target, over 60 s | 20 MB/s | 100 |
+
+**So the rates in virtual time do not hold on machines, and the guess about the shared tunnel was wrong.** In the server's rebuild, each of three sampled members used 0.3 to 0.5 cores, and its machine about 1 of 4. A helper made 22 to 30
+reads per second, and received 80 to 120 MB/s. The sampled servers of the other groups read as much from their disks, presumably for the verification. Nothing measured was saturated, and one sampled machine lost over half of its
+time to the hypervisor. Every step needs all 15 members, so one such machine may set the pace; that was not shown. The next run should record in which function the steps wait.

@@ -152,3 +152,14 @@ They ran beside other work, at a load average of 1,100 to 1,700 on 32 cores. For
 The campaign and the simulation had no concurrent writers in a versioned bucket, and no checked moves, tags, grants or tokens. [test/histories](../../test/histories/README.md) adds them in
 virtual time, under power losses, slow disks, overload and renewals. It has its own package because new operations would change what the existing seeds do.
 Its model follows that of an independent checker, with pairs of keys for moves. That checker also covers aliases, rewrites, and suspended and write-once buckets, which were left out. No checked history covers the mount.
+
+## Seven seeds on 4d0618f1
+
+`make faults SEED=10,11,16,18,19,6,2` ran all seven at once beside the simulation and other tests, at a load average of 1,500 to 1,900, for 30 minutes.
+
+| Seeds | Result |
+|---|---|
+| 2, 6, 10, 11, 18 and 19 | Passed: 325 faults and 559,679 checked operations |
+| 16 | **Failed** in `then-group+2:zone`. After zone 0 was lost, the leader's two attempts to replace its voters timed out, because the new members needed up to half a minute to join. A write without the zone was acknowledged meanwhile. The loss of a group plus 2 then left 5 of 10 voters, and the catalog did not answer for 3 minutes. Why the write did not wait for the replacement was not examined, and nothing was fixed |
+
+The whole campaign has not passed on any commit of 0.5.0.
