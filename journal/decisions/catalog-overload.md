@@ -68,3 +68,10 @@ At twice the cores' capacity for 12 s, with 60 labs and 10 ms, the goodput was 1
 | Slots for the read loops of labs, as for handshakes | Not built. They protect Raft only if they are fewer than the cores, which lowers every server's peak rate. That needs a measurement with real processes |
 | Copies of audit records in batches | Not built. It changes the wire format, and copies are now rare outside listings |
 | Cancelling a leaderless request whose caller has gone | Not built: a cancellation costs more than the answer. Every other request leaves its queue when it is cancelled |
+
+## A regression of the later fallback
+
+With most voters replaced, a new client now falls back only after its dials, and the fallback chose among the current voters at random. A second dial then cost two more round trips.
+`TestThreeLiarsLoseNoFileOverPartlyWrongMoves`, whose client has a round trip of 400 ms and a timeout of 2 s, failed in 8 of 16 runs, against none of 12 before. Preferring the voters that an answer named left 4 of 14.
+The fallback now first asks those that the answer named and that the client already knew, because it has dialed them.
+With that, 28 of 28 runs passed.

@@ -163,3 +163,4 @@ Its model follows that of an independent checker, with pairs of keys for moves. 
 | 16 | **Failed** in `then-group+2:zone`. After zone 0 was lost, the leader's two attempts to replace its voters timed out, because the new members needed up to half a minute to join. A write without the zone was acknowledged meanwhile. The loss of a group plus 2 then left 5 of 10 voters, and the catalog did not answer for 3 minutes. Why the write did not wait for the replacement was not examined, and nothing was fixed |
 
 The whole campaign has not passed on any commit of 0.5.0.
+`make simulate` was stopped twice during its mutation checks, at 050e245a and 4d0618f1, before it reached seeds 1 to 100.

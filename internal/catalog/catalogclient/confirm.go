@@ -53,6 +53,9 @@ func queryVoters[Request, Value any](ctx context.Context, client *Client, endpoi
 	return value, err
 }
 
+// preferredVotersKey holds the servers that a query asks first. A former voter costs a round trip, and a new one costs a dial.
+type preferredVotersKey struct{}
+
 // runQuery does not ask the voters whose answers query already has. The caller has waited for those, so it asks the nearest other first.
 func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint transport.Endpoint[Request, catalog.Reply[Value]], request *Request,
 	query *confirmedQuery[Value],
@@ -64,6 +67,8 @@ func runQuery[Request, Value any](ctx context.Context, client *Client, endpoint 
 	}
 	if len(call.executors) > 0 {
 		call.candidates = client.findNearestVoter(call.executors)
+	} else if preferred, _ := ctx.Value(preferredVotersKey{}).([]topology.ServerID); preferred != nil {
+		call.candidates = slices.DeleteFunc(client.listCandidates(toAnyVoter), func(voter topology.ServerID) bool { return !slices.Contains(preferred, voter) })
 	}
 	return fetchValue(client.startQuery(ctx), call)
 }

@@ -64,7 +64,7 @@ func (c *Client) findVersion(ctx context.Context, request *catalog.LookupRequest
 	version, code, isDecided := lookup.run(ctx)
 	if !isDecided {
 		// Overloaded voters refuse the fallback, but still answer the requests that they have. The first decision counts.
-		queryContext, cancel := context.WithCancel(ctx)
+		queryContext, cancel := context.WithCancel(context.WithValue(ctx, preferredVotersKey{}, lookup.listKnownVoters(lookup.namedVoters)))
 		var lateDecision sync.WaitGroup
 		lateDecision.Go(func() {
 			if version, code, isDecided = lookup.waitForLateDecision(queryContext); isDecided {

@@ -58,6 +58,8 @@ type leaderlessLookup struct {
 	isVersionLate, hasRepeatedVersionRequest bool
 	// hasOutdatedVoters means that an answer names a membership of which voters contains no quorum.
 	hasOutdatedVoters bool
+	// namedVoters is the membership that the last answer named. It is unconfirmed, so it only orders the fallback's attempts.
+	namedVoters []topology.ServerID
 }
 
 // Values of transport.Call.Tag.
@@ -173,15 +175,14 @@ func (l *leaderlessLookup) waitForLateDecision(ctx context.Context) (_ *catalog.
 	return nil, errcode.Unavailable, false
 }
 
+// listKnownVoters returns the servers of membership that l.voters contains. The lookup has dialed most of them.
+func (l *leaderlessLookup) listKnownVoters(membership []topology.ServerID) []topology.ServerID {
+	return slices.DeleteFunc(slices.Clone(membership), func(voter topology.ServerID) bool { return !slices.Contains(l.voters, voter) })
+}
+
 // canReachQuorumOf reports whether l.voters contains a quorum of membership.
 func (l *leaderlessLookup) canReachQuorumOf(membership []topology.ServerID) bool {
-	knownCount := 0
-	for _, voter := range membership {
-		if slices.Contains(l.voters, voter) {
-			knownCount++
-		}
-	}
-	return knownCount >= quorum.GetSize(len(membership))
+	return len(l.listKnownVoters(membership)) >= quorum.GetSize(len(membership))
 }
 
 // askVoters sends the request to up to count more voters.
@@ -231,7 +232,8 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 		}
 	}
 	if l.agreeingVoters == nil {
-		l.hasOutdatedVoters = l.hasOutdatedVoters || !l.canReachQuorumOf(quorum.ListServers(reply.Value.Stamp.Voters))
+		l.namedVoters = quorum.ListServers(reply.Value.Stamp.Voters)
+		l.hasOutdatedVoters = l.hasOutdatedVoters || !l.canReachQuorumOf(l.namedVoters)
 		outcome, voterCount := lookupOutcome{reply.Value.Code, reply.Value.Digest}, len(l.client.credentials.GetConfig().InitialVoters)
 		l.decision, l.agreeingVoters = l.answers.Add(call.Server, reply.Value.Stamp, outcome, voterCount)
 	}
