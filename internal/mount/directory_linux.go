@@ -107,11 +107,11 @@ func (d *directory) Create(ctx context.Context, name string, flags, _ uint32, ou
 	child := d.newFile(ctx, coset.ObjectInfo{Key: d.prefix + name}, nil)
 	// Without O_TRUNC, the caller does not intend to replace what another client has stored since the lookup.
 	conditions := coset.Conditions{IfNoneMatch: flags&syscall.O_EXCL != 0 || flags&syscall.O_TRUNC == 0}
-	handle := newWriter(ctx, child, child.info)
+	handle := child.addWriter(ctx)
 	if err := handle.startUpload(conditions); err != nil {
+		child.removeWriter(handle)
 		return nil, nil, 0, d.system.reportError("create", d.prefix+name, err)
 	}
-	child.writerCount.Add(1)
 	child.fillAttributes(&out.Attr)
 	return &child.Inode, handle, fuse.FOPEN_DIRECT_IO, 0
 }

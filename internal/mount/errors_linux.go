@@ -26,7 +26,10 @@ type refusal struct {
 
 func (r refusal) Error() string { return fmt.Sprintf("%s (%v)", r.reason, r.number) }
 
-var errUploading = refusal{syscall.EBUSY, "the file is being written; close it first"}
+var (
+	errUploading = refusal{syscall.EBUSY, "the file is being written; close it first"}
+	errKilled    = refusal{syscall.EIO, "a signal killed the writing program, so its writes since the last fsync or close are not stored"}
+)
 
 // reportError logs err, unless it is nil, and returns its error number.
 func (s *fileSystem) reportError(operation, key string, err error) syscall.Errno {

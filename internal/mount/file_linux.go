@@ -4,7 +4,6 @@ import (
 	"context"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -16,21 +15,21 @@ import (
 // blockBytes is the request size that stat recommends.
 const blockBytes = 128 << 10
 
-// file is the inode of a key. Its version changes only while it has no reader; otherwise a lookup creates another inode.
+// file is the inode of a key. The kernel keeps one size per inode, so an inode has readers or writers but never both, and while it
+// is open only its own writers change its version. Otherwise a lookup creates another inode.
 type file struct {
 	fs.Inode
 	system *fileSystem
-	// writerCount counts the opens for writing that are not released.
-	writerCount atomic.Int32
 
 	// mutex is acquired after that of a reader or writer.
 	mutex sync.Mutex
 	// info is the result of the last lookup or commit. During an upload, its Size counts the written bytes.
 	info coset.ObjectInfo
 	// pinned is shared by all readers, and nil if readerCount is 0.
-	pinned      *coset.PinnedVersion
-	readerCount int
-	hasUpload   bool
+	pinned *coset.PinnedVersion
+	// readerCount and writerCount count the opens that are not released.
+	readerCount, writerCount int
+	hasUpload                bool
 	// isRetired makes the next lookup create another inode.
 	isRetired bool
 	// renamedVersions maps a version to the one that its rename has created while the file was open for writing.
@@ -66,7 +65,7 @@ func (f *file) adoptVersion(info coset.ObjectInfo) bool {
 	if f.hasUpload {
 		return true
 	}
-	if f.isRetired || f.pinned != nil && f.pinned.GetInfo().Version != info.Version {
+	if f.isRetired || f.pinned != nil && f.pinned.GetInfo().Version != info.Version || f.writerCount > 0 && f.info.Version != info.Version {
 		return false
 	}
 	f.info = info
@@ -112,33 +111,36 @@ func checkOwner(in *fuse.SetAttrIn) error {
 	return nil
 }
 
+// Open answers ESTALE if the inode is open in the other mode. The kernel then repeats the lookup and the open, on another inode.
 func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, syscall.Errno) {
 	if flags&syscall.O_ACCMODE == syscall.O_RDONLY {
 		handle, err := f.openReader()
+		if handle == nil && err == nil {
+			return nil, 0, syscall.ESTALE
+		}
 		return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", f.getInfo().Key, err)
 	}
-	if f.retireIfPinned() {
-		// The kernel repeats the lookup and the open, so the writer gets an inode of its own.
+	handle := f.addWriter(ctx)
+	if handle == nil {
 		return nil, 0, syscall.ESTALE
 	}
-	info := f.getInfo()
-	handle := newWriter(ctx, f, info)
+	key := f.getInfo().Key
 	var err error
-	if f.isUploading(info.Key) {
+	if f.isUploading(key) {
 		err = errUploading
 	} else if flags&syscall.O_TRUNC != 0 {
 		// An open through /proc/PID/fd makes no lookup, so the key may belong to another file.
 		var conditions coset.Conditions
 		if !f.isLinked() {
-			conditions.IfMatch = info.Version
+			conditions.IfMatch = handle.version
 		}
 		handle.size = 0
 		err = handle.startUpload(conditions)
 	}
-	if err == nil {
-		f.writerCount.Add(1)
+	if err != nil {
+		f.removeWriter(handle)
 	}
-	return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", f.getInfo().Key, err)
+	return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", key, err)
 }
 
 // isLinked reports whether a directory entry still refers to this inode.
@@ -147,19 +149,39 @@ func (f *file) isLinked() bool {
 	return parent != nil && parent.GetChild(name) == &f.Inode
 }
 
-func (f *file) retireIfPinned() bool {
+// addWriter retires the inode and returns nil if it has a reader.
+func (f *file) addWriter(ctx context.Context) *writer {
+	handle := &writer{file: f}
+	handle.recordCaller(ctx)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.isRetired = f.isRetired || f.pinned != nil
-	return f.pinned != nil
+	if f.readerCount > 0 {
+		f.isRetired = true
+		return nil
+	}
+	handle.version, handle.size = f.info.Version, f.info.Size
+	f.writerCount++
+	f.system.writers.Store(handle, nil)
+	return handle
 }
 
-// openReader may share the pinned version, because the lookup of the same system call has found it to be current.
+func (f *file) removeWriter(handle *writer) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.writerCount--
+	f.system.writers.Delete(handle)
+}
+
+// openReader retires the inode and returns nil if it has a writer without an upload.
+// It may share the pinned version, because the lookup of the same system call has found it to be current.
 func (f *file) openReader() (_ *reader, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.hasUpload {
 		return nil, errUploading
+	} else if f.writerCount > 0 {
+		f.isRetired = true
+		return nil, nil
 	}
 	if f.pinned == nil {
 		if f.pinned, err = f.system.Client.PinVersion(f.system.ctx, f.system.Bucket, f.info.Key, coset.PinOptions{}); err != nil {
@@ -190,13 +212,22 @@ func (f *file) moveTo(key string, conditions coset.Conditions) error {
 	if err != nil {
 		return err
 	}
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.info = info
-	if previous := source.GetInfo().Version; f.writerCount.Load() > 0 && previous != info.Version {
-		f.renamedVersions[previous] = info.Version
+	for _, written := range append(f.system.listWrittenFiles(source.GetInfo().Key), f) {
+		written.recordRename(source.GetInfo().Version, info, written == f)
 	}
 	return nil
+}
+
+// recordRename follows the rename of the version previous, if the inode has that version or isSource says that the kernel renames it.
+func (f *file) recordRename(previous coset.VersionID, info coset.ObjectInfo, isSource bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !isSource && (f.info.Version != previous || f.hasUpload) {
+		return
+	}
+	if f.info = info; f.writerCount > 0 && previous != info.Version {
+		f.renamedVersions[previous] = info.Version
+	}
 }
 
 // resolveRenames returns the version that the renames of this file have made of version. The caller holds mutex.

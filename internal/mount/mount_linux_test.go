@@ -113,6 +113,8 @@ func TestMount(t *testing.T) {
 		"close reports a refused commit":   testCloseReportsRefusedCommit,
 		"stale descriptor changes no key":  testStaleDescriptorChangesNoKey,
 		"descriptor follows its rename":    testDescriptorFollowsRename,
+		"append beside a reader":           testAppendBesideReader,
+		"killed writer stores nothing":     testKilledWriterStoresNothing,
 		"redirection commits once":         testRedirectionCommitsOnce,
 		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
 	} {
@@ -231,6 +233,68 @@ func testDescriptorFollowsRename(f fixture) {
 	require.Equal(f, "unrelated", f.getStoredText("a"))
 	require.Equal(f, "onetwo", f.getStoredText("d"))
 	require.NoFileExists(f, f.getPath("c"))
+}
+
+func (f fixture) requireSize(opened *os.File, expected string) {
+	info, err := opened.Stat()
+	require.NoError(f, err)
+	require.EqualValues(f, len(expected), info.Size())
+}
+
+func testAppendBesideReader(f fixture) {
+	for name, isReaderFirst := range map[string]bool{"reader first": true, "writer first": false} {
+		f.putText(name, "old")
+		var input *os.File
+		if isReaderFirst {
+			input = f.openFile(name, os.O_RDONLY)
+		}
+		output := f.openFile(name, os.O_WRONLY|os.O_APPEND)
+		if !isReaderFirst {
+			input = f.openFile(name, os.O_RDONLY)
+		}
+		expected := "old"
+		for _, text := range []string{"one", "two"} {
+			f.writeText(output, text)
+			expected += text
+			f.requireSize(output, expected)
+			f.requireSize(input, "old")
+			require.FileExists(f, f.getPath(name))
+		}
+		require.NoError(f, output.Sync())
+		require.Equal(f, expected, f.readAll(f.openFile(name, os.O_RDONLY)), name)
+		require.NoError(f, os.Rename(f.getPath(name), f.getPath("renamed")))
+		f.writeText(output, "three")
+		require.NoError(f, output.Close())
+		require.Equal(f, "oldonetwothree", f.getStoredText("renamed"), name)
+		require.NoFileExists(f, f.getPath(name))
+		require.Equal(f, "old", f.readAll(input), name)
+	}
+}
+
+func testKilledWriterStoresNothing(f fixture) {
+	for _, name := range []string{"replaced", "appended", "inherited", "failed"} {
+		f.putText(name, "old")
+	}
+	f.runScript(`
+		bash -c 'exec >created; printf partial; kill -KILL $$' || true
+		bash -c 'exec >replaced; printf partial; kill -TERM $$' || true
+		bash -c 'exec >>appended; printf partial; kill -KILL $$' || true
+		bash -c 'exec >synced; printf synced | dd conv=fsync status=none; printf partial; kill -KILL $$' || true
+		bash -c 'exec >failed; printf complete; exit 1' || true
+		{ printf one; bash -c 'kill -KILL $$' || true; printf two; } >bystander`)
+	// The descriptor of a parent outlives the killed writer, so its close reports the failure.
+	output := f.openFile("inherited", os.O_WRONLY|os.O_TRUNC)
+	command := exec.CommandContext(f.Context(), "bash", "-c", "printf partial; kill -KILL $$")
+	command.Stdout = output
+	require.Error(f, command.Run())
+	require.ErrorIs(f, output.Close(), syscall.EIO)
+
+	require.NoFileExists(f, f.getPath("created"))
+	for name, expected := range map[string]string{
+		"replaced": "old", "appended": "old", "inherited": "old", "synced": "synced", "failed": "complete", "bystander": "onetwo",
+	} {
+		require.Equal(f, expected, f.getStoredText(name), name)
+	}
 }
 
 func testRedirectionCommitsOnce(f fixture) {

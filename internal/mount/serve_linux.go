@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -32,6 +33,18 @@ type fileSystem struct {
 	streamSlots chan struct{}
 	// generation distinguishes the inodes of one name, which share an inode number.
 	generation atomic.Uint64
+	// writers has each *writer that is not released as a key.
+	writers sync.Map
+}
+
+// listWrittenFiles returns the inode of each writer of key, also if a lookup has replaced it in its directory.
+func (s *fileSystem) listWrittenFiles(key string) (files []*file) {
+	for handle := range s.writers.Range {
+		if written := handle.(*writer).file; written.getInfo().Key == key {
+			files = append(files, written)
+		}
+	}
+	return files
 }
 
 // Serve mounts the file system and serves it until ctx ends or it is unmounted. Unacknowledged writes are then aborted.

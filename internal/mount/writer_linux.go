@@ -27,8 +27,8 @@ type writer struct {
 	upload *upload
 	// err is the first failure. Every later write, fsync and close returns it.
 	err error
-	// threadID is that of the last write, or of the open.
-	threadID uint32
+	// threadID and processID are those of the last write, or of the open.
+	threadID, processID uint32
 }
 
 // upload is a running Put. info and err are set before done is closed.
@@ -47,8 +47,11 @@ var _ interface {
 	fs.FileReleaser
 } = (*writer)(nil)
 
-func newWriter(ctx context.Context, opened *file, info coset.ObjectInfo) *writer {
-	return &writer{file: opened, version: info.Version, size: info.Size, threadID: getThreadID(ctx)}
+// recordCaller resolves the process now, because the thread may end before the file is closed.
+func (w *writer) recordCaller(ctx context.Context) {
+	if threadID := getThreadID(ctx); threadID != w.threadID {
+		w.threadID, w.processID = threadID, getProcessID(threadID)
+	}
 }
 
 // startUpload starts a version that begins with the size bytes of the current one.
@@ -124,7 +127,7 @@ func (w *writer) reportError(operation string, err error) syscall.Errno {
 func (w *writer) Write(ctx context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.threadID = getThreadID(ctx)
+	w.recordCaller(ctx)
 	if err := w.appendData(data, offset); err != nil {
 		return 0, w.reportError("write", w.finishUpload(err))
 	}
@@ -173,16 +176,22 @@ func (w *writer) Read(context.Context, []byte, int64) (fuse.ReadResult, syscall.
 }
 
 // Flush is called at the close of every descriptor, also of the duplicates that a redirection or a fork makes.
-// It commits unless the closing or the writing process still has one, whose close then does.
+// It commits unless the closing or the writing process still has one, whose close then does. If the writing process was killed, it aborts.
 func (w *writer) Flush(ctx context.Context) syscall.Errno {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if w.upload == nil {
+		return w.reportError("close", w.err)
+	}
+	system, key := w.file.system, w.file.getInfo().Key
 	// With several writers, a descriptor in /proc may belong to another one.
-	if w.upload != nil && w.file.writerCount.Load() == 1 {
-		path := w.file.system.getPath(w.file.getInfo().Key)
-		if closer := getThreadID(ctx); hasWritableDescriptor(closer, path) || closer != w.threadID && hasWritableDescriptor(w.threadID, path) {
-			return 0
-		}
+	isRetained := len(system.listWrittenFiles(key)) == 1 &&
+		(hasWritableDescriptor(getThreadID(ctx), system.getPath(key)) || hasWritableDescriptor(w.processID, system.getPath(key)))
+	// This check comes second, because a process that is killed in between loses its descriptors.
+	if isKilled(w.processID) {
+		return w.reportError("close", w.finishUpload(errKilled))
+	} else if isRetained {
+		return 0
 	}
 	return w.reportError("close", w.finishUpload(nil))
 }
@@ -197,7 +206,7 @@ func (w *writer) Fsync(context.Context, uint32) syscall.Errno {
 func (w *writer) Release(context.Context) syscall.Errno {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	defer w.file.writerCount.Add(-1)
+	defer w.file.removeWriter(w)
 	if w.upload == nil {
 		return 0
 	}
