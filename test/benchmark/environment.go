@@ -133,10 +133,13 @@ func (c *cosetCluster) openStores(ctx context.Context, count int) (stores []benc
 	return stores, nil
 }
 
-// runCommand runs the coset binary as the cluster's administrator.
+// newCommand prepares a run of the coset binary as the cluster's administrator.
+func (c *cosetCluster) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(ctx, c.GetExecutable(), append(arguments, "--config", c.GetClientConfigPath())...)
+}
+
 func (c *cosetCluster) runCommand(ctx context.Context, arguments ...string) error {
-	command := exec.CommandContext(ctx, c.GetExecutable(), append(arguments, "--config", c.GetClientConfigPath())...)
-	if output, err := command.CombinedOutput(); err != nil {
+	if output, err := c.newCommand(ctx, arguments...).CombinedOutput(); err != nil {
 		return fmt.Errorf("coset %v: %w: %s", arguments, err, output)
 	}
 	return nil

@@ -49,6 +49,8 @@ var suites = []suite{
 	{"connections", true, measureConnections},
 	{"degraded-tmpfs", true, measureDegradedReads},
 	{"repair-tmpfs", true, measureRepair},
+	{"mount-reads-tmpfs", true, measureMountReads},
+	{"mount-listing-tmpfs", true, measureMountListing},
 	{"gateway-stream-tmpfs", true, measureGatewayStream},
 	{"gateway-parts-tmpfs", true, measureGatewayParts},
 	{"gateway-parts-disk", false, measureGatewayParts},
@@ -68,10 +70,10 @@ func main() {
 	flag.StringVar(&options.diskDirectory, "disk", os.TempDir(), "a directory on the disk under test")
 	flag.StringVar(&options.memoryDirectory, "tmpfs", "/dev/shm", "a directory on tmpfs")
 	flag.IntVar(&options.repeatCount, "repeats", 3, "alternating runs of each measurement")
-	flag.IntVar(&options.treeFileCount, "files", 100_000, "number of files in the tree suite")
+	flag.IntVar(&options.treeFileCount, "files", 100_000, "number of files in the suites tree-disk and mount-listing-tmpfs")
 	flag.DurationVar(&options.duration, "duration", 3*time.Second, "length of each run with small files")
 	flag.IntVar(&options.listedKeyCount, "keys", 1_000_000, "size of the largest bucket whose listing is measured")
-	flag.Int64Var(&options.toolFileSize, "tool-bytes", gigabyte, "size of the file in the suite gateway-tools-tmpfs")
+	flag.Int64Var(&options.toolFileSize, "tool-bytes", gigabyte, "size of a file in the suites gateway-tools-tmpfs and mount-reads-tmpfs")
 	flag.BoolVar(&options.skipsGateway, "skip-gateway", false, "leave out the suites of the S3 gateway")
 	pattern := flag.String("suites", "", "regular expression that selects suites by name")
 	flag.Parse()

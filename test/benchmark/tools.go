@@ -44,13 +44,17 @@ type toolTarget struct {
 	uploadArguments string
 }
 
+func (e *environment) newToolEnvironment(accessKey, secretKey string) []string {
+	return []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + e.fileDirectory, "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1",
+		"AWS_ACCESS_KEY_ID=" + accessKey, "AWS_SECRET_ACCESS_KEY=" + secretKey,
+	}
+}
+
 func (e *environment) runTool(ctx context.Context, tool s3Tool, target toolTarget, extraArguments string, paths ...string) error {
 	arguments := strings.Fields(strings.ReplaceAll(tool.arguments, "URL", target.url) + " " + extraArguments)
 	command := exec.CommandContext(ctx, tool.name, append(arguments, paths...)...)
-	command.Env = []string{
-		"PATH=" + os.Getenv("PATH"), "HOME=" + e.fileDirectory, "AWS_EC2_METADATA_DISABLED=true", "AWS_REGION=us-east-1",
-		"AWS_ACCESS_KEY_ID=" + target.accessKey, "AWS_SECRET_ACCESS_KEY=" + target.secretKey,
-	}
+	command.Env = e.newToolEnvironment(target.accessKey, target.secretKey)
 	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("%s %v: %w: %s", tool.name, arguments, err, output)
 	}
