@@ -48,6 +48,17 @@ func (r *Reader) Read(destination []byte) (int, error) {
 	return r.reader.Read(destination)
 }
 
+// BorrowBytes is Read without a copy: it returns up to maxByteCount bytes in the Reader's own buffer. Unless it fails, the caller
+// must call release once, after its last use of data and before any other method.
+func (r *Reader) BorrowBytes(maxByteCount int) (data []byte, release func(), err error) {
+	if err := r.version.grant.getError(); err != nil {
+		return nil, nil, err
+	}
+	return r.reader.BorrowBytes(maxByteCount)
+}
+
+func (r *Reader) SetEager() { r.reader.SetEager() }
+
 // WriteTo implements io.WriterTo. It saves the copy that Read makes.
 func (r *Reader) WriteTo(destination io.Writer) (int64, error) {
 	if r.version.grant != nil {

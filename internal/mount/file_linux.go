@@ -15,6 +15,8 @@ import (
 // blockBytes is the request size that stat recommends.
 const blockBytes = 128 << 10
 
+var xBlock, xCache = map[bool]uint32{false: 128 << 10, true: 1 << 20}[os.Getenv("XBLOCK") != ""], os.Getenv("XCACHE") != ""
+
 // file is the inode of a key. The kernel keeps one size per inode, so an inode has readers or writers but never both, and while it
 // is open only its own writers change its version. Otherwise a lookup creates another inode.
 type file struct {
@@ -79,7 +81,7 @@ func (f *file) fillAttributes(out *fuse.Attr) {
 	if f.pinned != nil {
 		info = f.pinned.GetInfo()
 	}
-	out.Mode, out.Nlink, out.Size, out.Blksize, out.Blocks = 0o644, 1, uint64(info.Size), blockBytes, uint64(info.Size+511)/512
+	out.Mode, out.Nlink, out.Size, out.Blksize, out.Blocks = 0o644, 1, uint64(info.Size), xBlock, uint64(info.Size+511)/512
 	out.SetTimes(&info.ModifiedAt, &info.ModifiedAt, &info.ModifiedAt)
 }
 
@@ -118,7 +120,7 @@ func (f *file) Open(ctx context.Context, flags uint32) (fs.FileHandle, uint32, s
 		if handle == nil && err == nil {
 			return nil, 0, syscall.ESTALE
 		}
-		return handle, fuse.FOPEN_DIRECT_IO, f.system.reportError("open", f.getInfo().Key, err)
+		return handle, map[bool]uint32{false: fuse.FOPEN_DIRECT_IO}[xCache], f.system.reportError("open", f.getInfo().Key, err)
 	}
 	handle := f.addWriter(ctx)
 	if handle == nil {

@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"io"
+	"os"
 	"sync"
 	"syscall"
 	"time"
@@ -34,24 +35,41 @@ var _ interface {
 	fs.FileReleaser
 } = (*reader)(nil)
 
+var xEager, xCopy = os.Getenv("XEAGER") != "", os.Getenv("XCOPY") != ""
+
+// borrowedResult is a reply in the buffer of a stream, which the kernel copies from there. The FUSE library calls Done after that.
+type borrowedResult struct {
+	data    []byte
+	release func()
+}
+
+func (b borrowedResult) Size() int                       { return len(b.data) }
+func (b borrowedResult) Slices() ([][]byte, fuse.Status) { return [][]byte{b.data}, fuse.OK }
+func (b borrowedResult) Done()                           { b.release() }
+
+// Bytes copies, because the library may call Done before it sends that result.
+func (b borrowedResult) Bytes(buffer []byte) ([]byte, fuse.Status) {
+	return append(buffer[:0], b.data...), fuse.OK
+}
+
 func (r *reader) Read(_ context.Context, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	info := r.version.GetInfo()
-	destination = destination[:max(0, min(int64(len(destination)), info.Size-offset))]
-	if err := r.readRange(destination, offset); err != nil {
+	result, err := r.readRange(destination[:max(0, min(int64(len(destination)), info.Size-offset))], offset)
+	if err != nil {
 		r.closeStream()
 		return nil, r.file.system.reportError("read", info.Key, err)
 	}
-	return fuse.ReadResultData(destination), 0
+	return result, 0
 }
 
-func (r *reader) readRange(destination []byte, offset int64) (err error) {
-	system := r.file.system
+func (r *reader) readRange(destination []byte, offset int64) (_ fuse.ReadResult, err error) {
+	system, copied := r.file.system, fuse.ReadResultData(destination)
 	if len(destination) == 0 {
 		// The end of the file is reported only once its size is authenticated.
 		_, err = r.version.ReadMetadata(system.ctx)
-		return err
+		return copied, err
 	}
 	if offset != r.offset {
 		r.closeStream()
@@ -61,19 +79,31 @@ func (r *reader) readRange(destination []byte, offset int64) (err error) {
 		case system.streamSlots <- struct{}{}:
 		default:
 			_, err = r.version.ReadAt(destination, offset)
-			return err
+			return copied, err
 		}
 		if r.stream, err = r.version.NewRangeReader(system.ctx, offset, -1); err != nil {
 			<-system.streamSlots
-			return err
+			return nil, err
 		}
 		r.idleTimer = time.AfterFunc(streamIdleTimeout, r.lockAndCloseStream)
 	}
 	r.idleTimer.Stop()
 	defer r.idleTimer.Reset(streamIdleTimeout)
 	r.offset = offset + int64(len(destination))
-	_, err = io.ReadFull(r.stream, destination)
-	return err
+	if xEager && offset == 8<<20 {
+		r.stream.SetEager()
+	}
+	data, release, err := r.stream.BorrowBytes(len(destination))
+	if err != nil {
+		return nil, err
+	} else if len(data) == len(destination) && !xCopy {
+		return borrowedResult{data, release}, nil
+	}
+	// The request spans two buffers, and a program may take a short read for the end of the file.
+	copy(destination, data)
+	release()
+	_, err = io.ReadFull(r.stream, destination[len(data):])
+	return copied, err
 }
 
 func (r *reader) closeStream() {

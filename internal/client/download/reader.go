@@ -291,18 +291,38 @@ func (r *Reader) releaseBytes(byteCount int64) {
 
 // Read implements io.Reader.
 func (r *Reader) Read(destination []byte) (int, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	data, err := r.peekBytes()
-	if errors.Is(r.err, io.EOF) {
-		// The io.EOF of a destination or a connection must not pass for the end of the range.
-		return 0, errcode.New(errcode.GetCode(r.err), "the read failed at offset %d: %v", r.readOffset, r.err)
-	} else if err != nil {
+	data, release, err := r.BorrowBytes(len(destination))
+	if err != nil {
 		return 0, err
 	}
-	count := copy(destination, data)
-	r.consumeBytes(count)
-	return count, nil
+	defer release()
+	return copy(destination, data), nil
+}
+
+// BorrowBytes is Read without a copy. Unless it fails, every other method blocks until the caller has called release, once.
+func (r *Reader) BorrowBytes(maxByteCount int) (data []byte, release func(), err error) {
+	r.mutex.Lock()
+	data, err = r.peekBytes()
+	if errors.Is(r.err, io.EOF) {
+		// The io.EOF of a destination or a connection must not pass for the end of the range.
+		err = errcode.New(errcode.GetCode(r.err), "the read failed at offset %d: %v", r.readOffset, r.err)
+	}
+	if err != nil {
+		r.mutex.Unlock()
+		return nil, nil, err
+	}
+	byteCount := min(len(data), maxByteCount)
+	return data[:byteCount], func() {
+		defer r.mutex.Unlock()
+		r.consumeBytes(byteCount)
+	}, nil
+}
+
+// SetEager says that the caller will consume the rest of the range.
+func (r *Reader) SetEager() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.isEager = true
 }
 
 // WriteTo implements io.WriterTo, without a copy.
