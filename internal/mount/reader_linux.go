@@ -27,6 +27,7 @@ type reader struct {
 	stream    *coset.Reader
 	offset    int64
 	idleTimer *time.Timer
+	handlerTime time.Duration
 }
 
 var _ interface {
@@ -55,6 +56,12 @@ func (b borrowedResult) Bytes(buffer []byte) ([]byte, fuse.Status) {
 func (r *reader) Read(_ context.Context, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for n := 0; xCache && n < 20 && offset > r.offset && offset < r.offset+1<<20; n++ {
+		r.mutex.Unlock()
+		time.Sleep(50 * time.Microsecond)
+		r.mutex.Lock()
+	}
+	defer func(t time.Time) { r.handlerTime += time.Since(t) }(time.Now())
 	info := r.version.GetInfo()
 	result, err := r.readRange(destination[:max(0, min(int64(len(destination)), info.Size-offset))], offset)
 	if err != nil {
@@ -81,7 +88,7 @@ func (r *reader) readRange(destination []byte, offset int64) (_ fuse.ReadResult,
 			_, err = r.version.ReadAt(destination, offset)
 			return copied, err
 		}
-		if r.stream, err = r.version.NewRangeReader(system.ctx, offset, -1); err != nil {
+		if r.stream, err = r.version.NewRangeReader(system.ctx, offset, map[bool]int64{false: -1, true: 1 << 50}[xEager]); err != nil {
 			<-system.streamSlots
 			return nil, err
 		}
@@ -126,6 +133,7 @@ func (r *reader) Fsync(context.Context, uint32) syscall.Errno { return 0 }
 
 func (r *reader) Release(context.Context) syscall.Errno {
 	r.lockAndCloseStream()
+	println(" handler ms", r.handlerTime.Milliseconds())
 	r.file.removeReader()
 	return 0
 }

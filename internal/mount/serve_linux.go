@@ -62,7 +62,7 @@ func Serve(ctx context.Context, options Options) (err error) {
 		UID: uint32(os.Getuid()), GID: uint32(os.Getgid()),
 		MountOptions: fuse.MountOptions{
 			Name: "coset", FsName: options.Bucket, DirectMount: true, MaxWrite: maxRequestBytes,
-			SyncRead: xCache, DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
+			DisableXAttrs: true, DisableReadDirPlus: true, DisableSplice: true,
 			ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 			Logger:            slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 		},

@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"sync/atomic"
+	"time"
 
 	"github.com/tinmoor/coset/internal/client/memory"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -38,6 +39,8 @@ type Reader struct {
 	// heldBytes is the reservation of batches, which shrinks as each is decoded.
 	heldBytes atomic.Int64
 	err       error
+	batchCount int
+	waitTime time.Duration
 }
 
 // readBatch is rows of one segment. It is empty if it only waits for pages of pieces.
@@ -118,6 +121,7 @@ func (r *Reader) scheduleBatches() {
 		}
 		r.batches = append(r.batches, batch)
 		r.heldBytes.Add(batch.shareBytes + batch.plaintextBytes)
+		r.batchCount++
 		r.nextOffset += int64(batch.end - batch.offset)
 		load, isOwner := r.version.claimTrailer()
 		if !isOwner {
@@ -246,7 +250,9 @@ func (r *Reader) peekBytes() ([]byte, error) {
 		r.resumeReadAhead()
 	}
 	batch := r.batches[0]
+	t := time.Now()
 	<-batch.done
+	r.waitTime += time.Since(t)
 	r.err = r.explainError(batch.err)
 	if r.err != nil {
 		r.cancel()
@@ -366,6 +372,9 @@ func (r *Reader) Close() error {
 	}
 	if !r.isEager && r.startOffset < r.readOffset && r.readOffset < r.endOffset {
 		r.version.downloader.rangeHistory.recordAbandonedRange(r.readOffset - r.startOffset)
+	}
+	if e := r.version.downloader.Window.GetEstimate(); r.readOffset-r.startOffset > 50e6 {
+		print(" batches ", r.batchCount, " wait ms ", r.waitTime.Milliseconds(), " limit KB ", e.Limit>>10, " call KB ", e.CallSize>>10)
 	}
 	r.version.downloader.Budget.RemoveTransfer()
 	r.version, r.err, r.isPrefetch = nil, fs.ErrClosed, false
