@@ -11,7 +11,7 @@ import (
 )
 
 // Release is the release that this source tree is, or precedes.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 const (
 	commitLength  = 12

@@ -20,7 +20,7 @@ func (c *Cluster) EndUpgrade() {
 	signed := c.Identity.UpdateConfig(func(config *topology.Config) { config.CatalogFormat = topology.LatestCatalogFormat })
 	require.NoError(c.test, c.Session.Catalog.ApplyConfig(ctx, signed))
 	clusterMap, err := c.Session.Catalog.RefreshMap(ctx)
-	for err == nil && !clusterMap.HasFormat5() {
+	for err == nil && !clusterMap.HasFormat6() {
 		clusterMap, err = c.Session.Catalog.FetchMapVersion(ctx, clusterMap.Version+1)
 	}
 	require.NoError(c.test, err)

@@ -33,7 +33,7 @@ func (i *Issuer) EndUpgrade() error {
 	if i.config.CatalogFormat < topology.PreviousCatalogFormat {
 		return topology.NewLegacyFormatError("the configuration of this CA")
 	}
-	if !i.config.HasCatalogFormat5() {
+	if !i.config.HasCatalogFormat6() {
 		i.editConfig().CatalogFormat = topology.LatestCatalogFormat
 	}
 	return nil

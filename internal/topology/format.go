@@ -6,8 +6,23 @@ const (
 	// PreviousCatalogFormat is the format of the previous release. A catalog keeps it until the upgrade has ended.
 	PreviousCatalogFormat = 4
 	// LatestCatalogFormat is the format of new catalogs, and the newest that this release reads.
-	LatestCatalogFormat = 5
+	LatestCatalogFormat = 6
 )
+
+// HasFormat6 reports whether the upgrade has ended, so that no voter of the previous release applies the log. It is false for nil.
+func (m *Map) HasFormat6() bool { return m != nil && m.CatalogFormat >= 6 }
+
+// RequireFormat6 returns the refusal of feature, a noun phrase, unless HasFormat6.
+func (m *Map) RequireFormat6(feature string) error {
+	if m.HasFormat6() {
+		return nil
+	}
+	return errcode.New(errcode.Precondition, "%s needs catalog format 6; end the upgrade first, with 'coset cluster end-upgrade'", feature)
+}
+
+// HasCatalogFormat6 reports whether the CA has signed the end of the upgrade. The catalog follows once the configuration is applied,
+// so a request to the catalog depends on Map.HasFormat6 instead.
+func (c *Config) HasCatalogFormat6() bool { return c.CatalogFormat >= 6 }
 
 // HasFormat5 reports whether the upgrade has ended, so that no voter of the previous release applies the log. It is false for nil.
 func (m *Map) HasFormat5() bool { return m != nil && m.CatalogFormat >= 5 }

@@ -1,7 +1,7 @@
 # The outcome of each documented exception and contradiction
 
 A reviewer (a model) listed 49 exceptions (X) and 26 contradictions (C) in the documents of dea6961. Tinmoor's faults are restarts, partitions, the loss of a group plus 2
-servers, and an observer of 6 servers and 6 links. "Open" means a row of the README's [Known issues](../../docs/known-issues.md), which names its test.
+servers, and an observer of 6 servers and 6 links. "Open" means a row of the README's [Known issues](../../README.md#known-issues), which names its test.
 Another model checked each outcome against the brief, the documents of dea6961 and those of today, and corrected the outcomes that claimed too much.
 
 ## Fixed, in whole or in part

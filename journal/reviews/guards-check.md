@@ -9,7 +9,7 @@ This is a check by a model that did not write the code. Its scripts are not in t
 3. **Misleading errors.** An append that races with another mount's can fail with ENOENT instead of ESTALE (2 of 11 conflicts in one run). While a conflicting backup is refused, `put` says "start more servers".
 4. **Unexplained.** With finding 2's version present, `status` said "the safety margin is unknown until the servers are surveyed" for 60 s after a restart, with 75 servers up. It also still counted 90 reduced segments after their rewrite, probably because of an earlier 20-minute retention.
 
-Finding 2 is a [known issue](../../docs/known-issues.md), and the advice of `list-unreadable` now names the lock. The other findings are recorded as seen on that commit.
+Finding 2 is a [known issue](../../README.md#known-issues), and the advice of `list-unreadable` now names the lock. The other findings are recorded as seen on that commit.
 
 ## Held
 

@@ -16,5 +16,5 @@ func TestKnownIssuesCiteExactlyTheTestsOfKnownBugs(t *testing.T) {
 		}
 		return slices.Compact(slices.Sorted(slices.Values(names)))
 	}
-	require.Equal(t, listNames("*_test.go", "test/*/*_test.go", "test/*/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go"), listNames("docs/known-issues.md"))
+	require.Equal(t, listNames("*_test.go", "test/*/*_test.go", "test/*/*/*_test.go", "internal/*/*_test.go", "internal/*/*/*_test.go", "internal/*/*/*/*_test.go"), listNames("README.md"))
 }

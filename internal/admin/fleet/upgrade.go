@@ -39,7 +39,7 @@ func (o *Operator) waitForFormat(ctx context.Context, config *topology.Config) e
 	ctx, cancel := context.WithTimeout(ctx, o.Timeout)
 	defer cancel()
 	clusterMap, err := o.Session.Catalog.GetMap(ctx)
-	for err == nil && config.HasCatalogFormat5() && !clusterMap.HasFormat5() {
+	for err == nil && config.HasCatalogFormat6() && !clusterMap.HasFormat6() {
 		clusterMap, err = o.Session.Catalog.FetchMapVersion(ctx, clusterMap.Version+1)
 	}
 	return err

@@ -31,6 +31,18 @@ func (t *Timeline) EstimatePosition(instant time.Time) catalog.Position {
 	return t.GetEarliestPosition(instant.Add(min(t.receivedAt.Sub(t.sentAt), promptSampleDuration)))
 }
 
+// RequireFormat6 is that of the map, which it refreshes before it refuses.
+func (c *Client) RequireFormat6(ctx context.Context, feature string) error {
+	clusterMap, err := c.GetMap(ctx)
+	if err == nil && !clusterMap.HasFormat6() {
+		clusterMap, err = c.RefreshMap(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return clusterMap.RequireFormat6(feature)
+}
+
 // RequireFormat5 is that of the map, which it refreshes before it refuses.
 func (c *Client) RequireFormat5(ctx context.Context, feature string) error {
 	clusterMap, err := c.GetMap(ctx)

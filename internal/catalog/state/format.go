@@ -8,9 +8,10 @@ import (
 )
 
 // initializeCluster raises the format of an existing state before it finishes a restore, which then follows the rules of format 5.
-func (t *execution) initializeCluster(initialization *commands.Initialization, isFormat5 bool) error {
+func (t *execution) initializeCluster(initialization *commands.Initialization, format int) error {
+	isFormat5 := format >= 5
 	if t.Cluster == nil {
-		return t.createCluster(initialization, isFormat5)
+		return t.createCluster(initialization, format)
 	}
 	if isFormat5 && !t.HasFormat5() {
 		t.EditCluster().Map.CatalogFormat = 5
@@ -19,6 +20,9 @@ func (t *execution) initializeCluster(initialization *commands.Initialization, i
 		if t.Cluster.ClusterID == initialization.ClusterID {
 			t.AddFirstArbiters()
 		}
+	}
+	if isFormat5 && t.Cluster.Map.CatalogFormat < format {
+		t.EditCluster().Map.CatalogFormat = format
 	}
 	if t.Cluster.ClusterID != initialization.ClusterID {
 		t.finishRestore(initialization)
@@ -30,7 +34,8 @@ func (t *execution) initializeCluster(initialization *commands.Initialization, i
 	return nil
 }
 
-func (t *execution) createCluster(initialization *commands.Initialization, isFormat5 bool) error {
+func (t *execution) createCluster(initialization *commands.Initialization, format int) error {
+	isFormat5 := format >= 5
 	config, err := identity.ParseSignedConfig(initialization.SignedConfig)
 	if err != nil {
 		return err
@@ -41,7 +46,7 @@ func (t *execution) createCluster(initialization *commands.Initialization, isFor
 		Origin: topology.NewCatalogOrigin(t.Counters.Time.ToTime(), false),
 	}}
 	if isFormat5 {
-		t.Cluster.Map.CatalogFormat = 5
+		t.Cluster.Map.CatalogFormat = format
 		t.startPositions(false)
 	}
 	t.StoreConfig(config, initialization.SignedConfig)

@@ -90,7 +90,7 @@ func newHarness(t testing.TB) *harness {
 	signed := h.identities.GetSignedConfig()
 	h.View = &queries.View{Reader: h.database}
 	t.Cleanup(func() { require.NoError(t, h.Err) })
-	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: schema.FormatVersion}})
+	h.applyCommand(&commands.Command{InitializeFormat6: &commands.Initialization{ClusterID: 1, SignedConfig: signed, FormatVersion: schema.FormatVersion}})
 	for _, server := range config.ListServers() {
 		h.replaceDisk(server)
 	}

@@ -23,7 +23,7 @@ func (h *harness) restoreState() {
 }
 
 func (h *harness) startRestore() {
-	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion}})
+	h.applyCommand(&commands.Command{InitializeFormat6: &commands.Initialization{ClusterID: h.machine.GetSummary().ClusterID + 1, FormatVersion: schema.FormatVersion}})
 }
 
 func (h *harness) getSegment(record catalog.SegmentRecord) *schema.SegmentRecord {

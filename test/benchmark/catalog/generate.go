@@ -80,7 +80,7 @@ func initializeCatalog(batch *pebble.Batch, config *topology.Config, signedConfi
 	creation := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: 1}, CreateBucket: &catalog.CreateBucketRequest{Name: devcluster.Bucket}}
 	machine := new(state.Machine)
 	for _, command := range []commands.Command{
-		{InitializeFormat5: &commands.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: schema.FormatVersion}},
+		{InitializeFormat6: &commands.Initialization{ClusterID: 1, SignedConfig: signedConfig, FormatVersion: schema.FormatVersion}},
 		{UpdateServers: update},
 		{Time: now, Request: &commands.Request{Caller: "admin", Mutation: creation}},
 	} {

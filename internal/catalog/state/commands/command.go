@@ -38,6 +38,8 @@ type Command struct {
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
 	// InitializeFormat5 replaces it afterwards. A voter of that release stops at this unknown operation.
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
+	// InitializeFormat6 begins each term once the upgrade from release 0.5.0 has ended. A voter of that release stops at this unknown operation.
+	InitializeFormat6 *Initialization `cbor:"14,keyasint,omitempty"`
 	// MergeRevocations needs format 5.
 	MergeRevocations *RevocationSurvey `cbor:"90,keyasint,omitempty"`
 	// ChangeArbiters needs format 5.
@@ -87,6 +89,9 @@ type Initialization struct {
 
 // NewInitializeCommand returns the command that carries initialization.
 func NewInitializeCommand(initialization *Initialization) *Command {
+	if initialization.FormatVersion >= 6 {
+		return &Command{InitializeFormat6: initialization}
+	}
 	if initialization.FormatVersion >= 5 {
 		return &Command{InitializeFormat5: initialization}
 	}
