@@ -2,70 +2,111 @@
 
 ## Problem
 
-Many genomics tools need a path. S3 mounts cannot pin a version, so after an overwrite they mix versions, truncate or refuse (issue 43).
-`internal/mount` uses go-fuse 2.12.1, without cgo, and the public package. Alternatives without figures were rejected by reasoning, and not built.
+Many genomics tools need a path. S3 mounts cannot pin a version, so after an overwrite they mix versions, truncate or refuse.
+`internal/mount` uses the raw interface of go-fuse 2.12.1, without cgo, and the public package. Alternatives without figures were rejected by reasoning, and not built.
 
-## Reads
+Testers found over 20 bugs in the first design (release 0.5.0), and each fix of its last close moved the bug. The second design has this contract:
 
-The kernel keeps one size and one page cache per inode. So all I/O is direct, the name and attributes of a file are never cached, and **an
-inode does not change its version while it has a reader**. Each open costs a lookup and a pin. If the lookup finds another version, it returns
-another inode with the same number, because `cp` skips a file whose number changes between `stat` and `open`.
+1. A version is published only at `fsync`, at a write with `O_SYNC`, or at the last close. Once that has returned, it is durable and no open returns the older one.
+2. A killed job leaves the previous version. A program that succeeds keeps its file, whatever happens to its workers or its pipe.
+3. What can be known early fails early. A failed commit that no program may have seen makes later opens fail, and the mount exit with an error.
+4. Every way to read gives all of one version, or an error.
+5. An append or a rename changes nothing else. Nothing is deleted that the mount did not show.
+6. A directory's listing, existence and time are true, or the call fails.
 
-| Alternative | Why not |
-|---|---|
-| One immutable inode per version, and ESTALE if the open finds another | The kernel retries once, so a frequent overwriter fails opens |
-| Pin at the lookup | The audit log would record a read for each `stat` |
-| The page cache | Read-ahead arrives out of order, and `sendfile` trusts the cached size |
+## What the kernel tells
 
-**An inode has readers or writers, never both.** A reader once shared the inode of an idle writer. Its `fstat` then reset the kernel's size, from which
-`O_APPEND` takes its offset, and the append was refused. Ignoring that offset would have left the writer's own `fstat` wrong. Now the later open gets
-ESTALE, which the kernel answers with another lookup, and a rename updates every inode that is open for writing.
+From `fs/fuse/file.c` and `dir.c`:
 
-One file per 16 MiB of the memory limit has a stream with read-ahead, until it is idle for 2 s. The others fetch exactly what is requested.
+- Every close of a descriptor sends FLUSH, after the descriptor has left its table. The closer waits for the reply, even if it is killed. The request has no reference count.
+- The last reference sends RELEASE in the background. `close` does not wait for it, and its result is dropped. Only `fuseblk` mounts, which need root and a block device, ever waited.
+- An inode has one size and one page cache. `mmap`, `sendfile`, `splice` and `copy_file_range` use both, even with direct I/O, and take the size for the end of the file.
+- LOOKUP does not tell whether an open follows, or for what. After ESTALE, the kernel repeats a system call once, in the same thread.
+- With direct I/O, a write with `O_SYNC` sends no FSYNC. WRITE has the flags.
 
-## Writes
-
-A writer streams into one `Put`. A refused write aborts it, so the old version stays and `close` fails too. A write after a commit starts
-another `Put`, which copies the committed version under `IfMatch`. An `ftruncate` has [the same condition](../bugs/client/mount-descriptor-overwrites-replacement.md).
-
-### The last close
-
-FUSE sends a flush at every `close`, and the release comes too late to report an error. A commit at every flush would store an empty version
-for `tool > file`, which a write-once bucket then keeps, and a partial one at every fork. So **a flush commits unless `/proc` shows that a
-process still has a writable descriptor of the file**. The close of such a duplicate therefore succeeds before the acknowledgement, unless the
-upload has already failed. [Checking only the closer and the last writer](../bugs/client/mount-commits-before-last-close.md) was wrong.
-
-| Process | Descriptors that count |
-|---|---|
-| The closer, the opener, each writer, and a writer's ancestors that shared the file at its first write | All |
-| Any other that has started since the open | Those without `O_CLOEXEC`. Otherwise a fork by another thread of a workflow engine would take the commit and its error from the writer's `close` |
-
-The second row costs one `lstat` per process of the machine, at closes for which the first row finds nothing.
-
-A flush commits too early if the key is open for writing twice on the mount, because `/proc` does not tell the opens apart; if the remaining holders
-are in another PID or mount namespace or belong to another user; if they are in neither row; or if one forks and exits, or moves its descriptor, during the scan.
-
-Only the last `close` gets the commit's error. A shell ignores it, and so does a program that exits without `close`; only the mount's log has it then.
-That includes `sh -c 'tool > file'` in dash, which opens the file itself, whereas bash lets the child open it. In `command | cat > file`, `cat` closes last and reports it, but also stores the output of a killed `command`.
-A background child that inherits the descriptor delays the commit until it exits.
-
-### A killed writer
-
-The kernel flushes the descriptors of a killed process like any others, so its partial file used to replace the acknowledged version.
+## The last close
 
 | Option | Outcome |
 |---|---|
-| Store what was written, as a local disk does | The previous version is lost, a write-once bucket keeps the fragment and refuses the retry, and `coset watch` starts a pipeline on it |
-| Store it only under a new name | Keeps the log of a killed job, but has the last two faults |
-| **Store nothing after the last `fsync` or `close`** | Chosen. It is what a killed `coset put` does. The mount logs it, and a parent that still has the descriptor gets EIO. The log of a killed job is lost |
+| Publish at every FLUSH | `tool > file` publishes an empty file, and each child's exit a fragment. |
+| Publish at RELEASE | Never a fragment. But `close` returns before the commit, so no program gets an error, and another machine reads the older version. |
+| Each FLUSH records a pending version in the catalog. RELEASE publishes it, and a lookup waits for it | See below. |
+| Compare paths in `/proc` (0.5.0) | A lookup, a rename or a bind mount changes the path, and the holder is overlooked. |
+| **Publish at a FLUSH that finds no other descriptor of the inode, and otherwise at RELEASE** | Chosen. |
 
-A flush aborts if `/proc` shows that a signal is ending the opener, a writer or such an ancestor while it has the file, or the last holder.
-Another process that has written nothing may be killed without effect. A program that catches the signal and closes or exits stores
-its file, and so does one whose exit code the mount cannot read: in another PID namespace, or setuid.
+**A pending version cannot meet the contract by itself.** Take two runs with the same requests up to a FLUSH, which is the last in one and a child's exit in the other,
+and let the mount's machine lose power after the reply. The catalog has the same records in both. Point 1 requires it to publish the first, and point 2 forbids it to publish the second.
+Without a crash, a lookup cannot tell a RELEASE that is late from one that is hours away, so it must block or refuse for the whole job. So the decision has to be made
+during the FLUSH, from the descriptor tables. A pending version would then only cover the cases in which those are hidden, at a second commit for every file.
 
-`mkdir` stores an empty object under `name/`. A directory rename returns EXDEV, so `mv` copies and deletes.
+**The search** (`holders`) compares device and inode number, by `statx` of `/proc/PID/fd/N` without a request to the mount. A descriptor is inherited, so it examines the processes that
+have opened or written the file, all that have started since the open, and the opener's process group, which covers a descriptor that is sent to an earlier worker.
+A holder that closes during the search blocks in its own FLUSH, and may have forked or duplicated first. So "none" needs two passes, and a list of processes without a new one.
+A holder that is found sends a FLUSH later, so the final one finds none.
+
+It is undecided, and RELEASE publishes, if the closer is outside the mount's PID namespace, or a process of the opener's session or descent has an unreadable table, as after `sudo`.
+The same mount then waits for RELEASE before it opens or renames the file.
+
+### What cannot be met
+
+| Case | Proof | Behaviour |
+|---|---|---|
+| A shell ignores the error of its `close`, or a program exits without one | The error has no other way to the program. The cause can arise after the last write. | Point 3: early checks, failing opens, the mount's exit code |
+| The descriptor is in transit in a Unix socket, or only mapped | It is in no table, and FLUSH equals that of a last close. | That close publishes. Later writes continue the file. The same holds for an older process of another process group that has received it and not written yet: reading all tables of a machine at each close is too slow. |
+| The holders are hidden | The two runs above | RELEASE publishes, just after `close` has returned. A kill outside the PID namespace is not seen. |
+| A writer other than the opener is killed, and the opener closes the file and runs on | `sh -c 'tool > file; exit $?'` and `sh -c 'tool > file; exit 0'` are the same up to that close. One is a killed job, and one succeeds. | The rule below |
+
+### A killed job
+
+The kernel flushes the descriptors of a killed process like any others. Storing what it wrote would lose the previous version, make a write-once bucket refuse the retry, and start
+`coset watch` pipelines. So nothing after the last `fsync` is stored, as for a killed `coset put`. The exit status comes from `/proc/PID/stat` during the FLUSH.
+A process counts as killed if a signal other than SIGPIPE ends it, or if it exits with 128 plus such a signal's number, as shells and the JVM do after they have caught one.
+
+| Killed while it has the file | Result |
+|---|---|
+| The opener | Discarded |
+| A process that has not written, itself or through a child | No effect |
+| A worker: a fork without `execve`, while the opener has the file or by SIGTERM; or any writer by SIGTERM, if another has written too | No effect |
+| Another writer | Discarded, and the opener's `close` fails, unless another process writes afterwards or the opener exits with 0 while it has the file |
+
+Release 0.5.0 discarded the file for any killed writer, and so lost the log of every Python `Pool`.
+
+## Writes
+
+All opens of a key for writing share one inode and one **draft**, the unpublished contents, as they share a file on a disk. A draft stays in memory up to 8 MiB, within a quarter of the memory
+limit. Until then it can be written at any offset, renamed and deleted, and an append that meets another client's is repeated. A larger one streams into one `Put`, in sequence.
+A spool on a local disk would lift that limit, but needs room for every output on each compute node, and moves the whole transfer into `close`.
+
+An append copies the version that it continues. Its commit takes the tags of that moment, follows a rewrite, and fails in the catalog if the tags have changed since or the version is withdrawn.
+
+## Reads
+
+All I/O is direct, and the name and attributes of a file are never cached. **An inode that is open for reading has one version for good**, and writers have another inode.
+An open that arrives at the wrong inode, or pins a newer version than its lookup saw, answers ESTALE and reserves the right inode for its thread. The kernel's one repetition gets that
+inode without a query, so no other process can make it fail. The inode number is a hash of the key, which a rename keeps.
+
+| Alternative | Why not |
+|---|---|
+| Let the open change the inode's version (0.5.0) | `sendfile` stops at the size of the lookup |
+| ESTALE without a reservation (0.5.0) | A reader takes the new inode first, and the overwrite fails |
+| Pin at the lookup | The audit log would record a read for each `stat` |
+| The page cache | Read-ahead arrives out of order |
+| The tree of go-fuse's package `fs` | It has one inode per name, which a late lookup replaces |
+
+One file per 16 MiB of the memory limit has a stream with read-ahead, until it is idle for 2 s. The others fetch exactly what is requested.
+
+## Times and directories
+
+A version's commit time orders its history and drives expiry, so a rename cannot keep it. Catalog format 6 adds a **file time**, which a move and a rewrite keep and `touch` sets.
+Sealing it would hide it from the voters, but cost each `stat` a read of shares and each `touch` a version.
+
+A directory exists while it has a key. `mkdir` stores an empty object under `name/` if there is none, and so does the removal of a directory's last key.
+Its time is that of the latest change below it: from a listing at first, and then from the bucket's change log. A deletion before that listing leaves no trace.
+A listing that has to omit a key ends with an error. A rename moves each key with the library's move, and is not atomic; EXDEV made `mv` delete what it had not copied.
 
 ## Measured
+
+These figures are of the first design. The read path is the same.
 
 On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a load average of 160 to 300. The times are only indications.
 
@@ -138,11 +179,10 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 
 - The sequential rate, and the comparison with `rclone mount` on an idle machine.
 - `ls -l` makes lookups for each file. A listing is held in memory, and refused above 1,000,000 entries.
-- Modes and times are ignored, and the sealed ones are not shown, so `rsync -a` copies every file again. No checksum is sealed for `coset sync`.
+- Modes are ignored, and sealed times are not shown. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
 - A file that is being written gives EBUSY on the same mount, not its previous version.
-- A file hides a directory of the same name. Keys that are not valid paths are hidden. A listing logs both.
-- Mounts by a user other than root, under a prefix grant, and on macOS are untried or absent.
+- macOS is absent.
 
 ## On a quiet machine
 
