@@ -281,7 +281,7 @@ func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeReq
 		}
 		shared = append(shared, page.Shared...)
 		// A page that ends at a segment which is not dead yet may be followed by new entries before its cursor.
-		isPassEmpty = isPassEmpty && len(page.Segments) == 0 && (page.Next == nil || len(page.Shared) >= catalog.MaxListLimit)
+		isPassEmpty = isPassEmpty && len(page.Segments) == 0 && (page.Next == nil || len(page.Shared) >= catalog.MaxListLimit || page.IsAtReadLimit)
 		switch {
 		case len(page.Segments) > 0:
 			err = p.confirmSegments(ctx, selection.Bucket, page.Segments)

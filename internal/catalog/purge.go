@@ -87,6 +87,8 @@ type PurgedPage struct {
 	Segments []PurgedSegment
 	Next     *PurgedSegment
 	Shared   []SharedSegment `cbor:",omitempty"`
+	// IsAtReadLimit means that the page ends because the search for Shared has read too many records.
+	IsAtReadLimit bool `cbor:",omitempty"`
 }
 
 // ConfirmErasureRequest states that no server stores a share of Segments.

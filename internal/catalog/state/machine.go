@@ -32,6 +32,8 @@ type Machine struct {
 	OnChanges func(buckets []string)
 
 	applied transaction.AppliedState
+	// lastWork is that of the last command. Tests bound it.
+	lastWork queries.Work
 
 	published       atomic.Pointer[Summary]
 	grantGeneration atomic.Uint64
@@ -125,6 +127,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		return nil, fmt.Errorf("catalog command %d: %w", index, err)
 	}
 	t := m.newExecution(batch, index)
+	defer func() { m.lastWork = t.Work }()
 	m.applied.Counters.Time, t.ConfirmedTime = command.Time, command.ConfirmedTime
 	t.advancePosition(command.Position)
 	if err := t.executeCommand(&command); err != nil {

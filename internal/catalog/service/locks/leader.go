@@ -107,7 +107,8 @@ func (l *Leader) endDueLocks(ctx context.Context) error {
 		if err := l.ReadState(func(view *queries.View) { ends = view.ListDueLockEnds(now, maxEndCount) }); err != nil || len(ends) == 0 {
 			return err
 		}
-		if _, err := l.Propose(ctx, commands.NewEndLocksCommand(ends)); err != nil || len(ends) < maxEndCount {
+		result, err := l.Propose(ctx, commands.NewEndLocksCommand(ends))
+		if err != nil || len(ends) < maxEndCount && !result.HasBacklog {
 			return err
 		}
 	}

@@ -31,13 +31,15 @@ func (t *Rules) findEndTime(bucket *schema.BucketRecord, entry *schema.HistoryRe
 	if entry.ReplacedAt != 0 {
 		return entry.ReplacedAt
 	}
-	endTime := t.getChangeTime(bucket, entry.Key)
 	if entry.Sequence != 0 {
-		for newer := range t.ScanEntriesAbove(bucket.Name, entry.Key, entry.Sequence) {
-			endTime = newer.GetStartTime()
+		for _, newer := range t.ScanHistoryFromOldest(bucket.Name, entry.Key, entry.Sequence) {
+			return newer.GetStartTime()
+		}
+		if current := t.FindObject(bucket.Name, entry.Key); current != nil {
+			return (&schema.HistoryRecord{Object: current}).GetStartTime()
 		}
 	}
-	return endTime
+	return t.getChangeTime(bucket, entry.Key)
 }
 
 func (t *Rules) recordDestroyedPeriod(bucket *schema.BucketRecord, key string, destroyed schema.Period) {

@@ -6,6 +6,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // A purge or an expiry that meets a lock takes effect when the lock ends.
@@ -20,6 +21,7 @@ func (t *Rules) scheduleLockEnd(bucket *schema.BucketRecord, entry *schema.Histo
 
 // EndLocks ignores an element of ends that is not stored. After a restore it waits for the release, as every expiry does.
 func (t *Rules) EndLocks(ends []schema.LockEnd) {
+	markerBudget := t.limitWork(catalog.MaxDeleteCount)
 	for _, end := range ends {
 		if t.Cluster.Map.HasProtectedShares || !t.LoadRecord(end.MakeKey(), new(schema.LockEnd)) {
 			continue
@@ -38,14 +40,27 @@ func (t *Rules) EndLocks(ends []schema.LockEnd) {
 		case t.isExpired(bucket, entry):
 			t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
 		}
-		for _, entry := range slices.Backward(t.listHistory(bucket, end.Key)) {
-			if entry.Marker == nil || !t.isExpired(bucket, entry) {
-				break
-			}
-			t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
-		}
+		markerBudget = t.expireOldestMarkers(bucket, end.Key, markerBudget)
 		t.storeBucket(bucket)
+		if markerBudget == 0 {
+			// The leader's next command continues with this element.
+			t.StoreRecord(end.MakeKey(), &end)
+			t.Result.HasBacklog = true
+			return
+		}
 	}
+}
+
+// expireOldestMarkers destroys the due delete markers of key that hide no version any more. It returns what is left of budget.
+func (t *Rules) expireOldestMarkers(bucket *schema.BucketRecord, key string, budget int) int {
+	for _, entry := range t.ScanHistoryFromOldest(bucket.Name, key, 0) {
+		if budget == 0 || entry.Marker == nil || !t.isExpired(bucket, entry) {
+			break
+		}
+		t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
+		budget--
+	}
+	return budget
 }
 
 func (t *Rules) isExpired(bucket *schema.BucketRecord, entry *schema.HistoryRecord) bool {
@@ -72,14 +87,16 @@ func (t *Rules) purgeWithdrawnVersion(bucket *schema.BucketRecord, entry *schema
 	t.destroyVersion(bucket, entry, catalog.AuditPurge)
 	t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
 	t.promoteNewestVersion(bucket, entry.Key, entry)
-	if history := t.listHistory(bucket, entry.Key); len(history) == 1 && history[0].Marker != nil {
-		t.destroyVersion(bucket, history[0], catalog.AuditPurge)
+	var newest []*schema.HistoryRecord
+	for _, remaining := range t.ScanHistory(bucket.Name, entry.Key) {
+		newest = append(newest, remaining)
+		if len(newest) == 2 {
+			break
+		}
 	}
-}
-
-// listHistory returns the history of key, newest first.
-func (t *Rules) listHistory(bucket *schema.BucketRecord, key string) []*schema.HistoryRecord {
-	return slices.DeleteFunc(slices.Collect(t.ScanEntriesAbove(bucket.Name, key, 0)), func(entry *schema.HistoryRecord) bool { return entry.Sequence == 0 })
+	if len(newest) == 1 && newest[0].Marker != nil {
+		t.destroyVersion(bucket, newest[0], catalog.AuditPurge)
+	}
 }
 
 // withdrawVersion follows a purge's refusal by the lock of the version in entry.
@@ -90,27 +107,36 @@ func (s *purgeStep) withdrawVersion(entry *schema.HistoryRecord) {
 		s.storeLock(s.bucket, entry, lock)
 		s.appendVersionAudit(catalog.AuditWithdraw, s.bucket.Name, entry.Key, catalog.GetTag(object.Head))
 		s.response.WithdrawnCount++
+		// The lock log has got a record of each source.
+		for range s.ScanListedSegments(object.PartList) {
+			s.sourceCount++
+		}
 	}
 	s.response.Locked = append(s.response.Locked, catalog.LockedVersion{Key: entry.Key, Version: catalog.GetTag(object.Head), Lock: object.Lock})
-	s.lockedSources = append(s.lockedSources, catalog.PurgedSegment{Key: entry.Key, ID: s.FindLastSource(object.Head, object.PartList)})
+	lastSource := s.FindLastSource(object.Head, object.PartList)
+	s.lockedSources = append(s.lockedSources, catalog.PurgedSegment{Key: entry.Key, ID: lastSource})
+	if !s.isSourceCounted[lastSource] {
+		s.isSourceCounted[lastSource] = true
+		s.sourceCount += len(s.ListReferences(lastSource))
+	}
 }
 
 // listReadableCopies returns up to catalog.MaxListLimit versions that share the bytes of a version that the step has met locked.
 func (s *purgeStep) listReadableCopies() (copies []catalog.SharedSegment) {
+	readableUsers := map[segment.ID][]queries.Reference{}
 	for _, source := range s.lockedSources {
-		for _, holder := range s.ListHolders(s.bucket.Name, source) {
-			if entry := s.findVersionEntry(s.bucket.Name, holder.Holder, &holder.Version); entry != nil && !entry.Object.Lock.IsWithdrawn {
-				if copies = append(copies, holder); len(copies) == catalog.MaxListLimit {
-					return copies
-				}
+		if _, isListed := readableUsers[source.ID]; !isListed {
+			readableUsers[source.ID] = slices.DeleteFunc(s.holders.ListUsers(s.bucket.Name, source.ID), func(user queries.Reference) bool {
+				entry := s.findVersionEntry(s.bucket.Name, user.Key, new(catalog.GetTag(user.Head)))
+				return entry == nil || entry.Object.Lock.IsWithdrawn
+			})
+		}
+		for _, user := range readableUsers[source.ID] {
+			copies = append(copies, s.holders.DescribeHolder(s.bucket.Name, source, user))
+			if len(copies) == catalog.MaxListLimit {
+				return copies
 			}
 		}
 	}
 	return copies
-}
-
-// hidesLockedVersion reports whether marker is the latest entry of a key with a locked version, which would be current without it.
-func (s *purgeStep) hidesLockedVersion(marker *schema.HistoryRecord) bool {
-	return s.bucket.HasLocks && s.FindLatestEntry(s.bucket.Name, marker.Key).Sequence == marker.Sequence &&
-		slices.ContainsFunc(s.listHistory(s.bucket, marker.Key), func(entry *schema.HistoryRecord) bool { return s.isLocked(entry.Object) })
 }

@@ -19,6 +19,9 @@ var PurgeTables = []byte{
 	schema.TableCompletedUpload,
 }
 
+// maxStepSourceCount is the number of sources and references of locked versions after which a step ends, from format 6 on.
+const maxStepSourceCount = 10_000
+
 // purgeStep removes up to catalog.MaxDeleteCount records.
 type purgeStep struct {
 	*Rules
@@ -28,6 +31,15 @@ type purgeStep struct {
 	removedCount int
 	// lockedSources holds the last source of each element of response.Locked.
 	lockedSources []catalog.PurgedSegment
+	// sourceCount counts toward maxStepSourceCount. It includes the references of each key of isSourceCounted.
+	sourceCount     int
+	isSourceCounted map[segment.ID]bool
+	holders         *queries.HolderSearch
+	// visitedKey is the key of the last history entry that the step has visited, and hasNewerEntry is set if that key keeps an
+	// entry or a current version above the next one. hasLockedVersion is nil until the step has searched its history.
+	visitedKey       string
+	hasNewerEntry    bool
+	hasLockedVersion *bool
 }
 
 func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
@@ -40,6 +52,8 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	}
 	t.isPurging = true
 	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
+	step.isSourceCounted = map[segment.ID]bool{}
+	step.holders = t.NewHolderSearch(t.limitWork(queries.MaxHolderEntryCount))
 	if len(request.Cursor) > 0 {
 		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
 	}
@@ -78,19 +92,7 @@ func (s *purgeStep) purgeTable(table byte) {
 			s.response.UploadCount++
 		})
 	case schema.TableHistory:
-		purgeRecords(s, table, func(_ []byte, entry *schema.HistoryRecord) {
-			s.addPurgeMarker(s.bucket, entry.Key)
-			switch {
-			case entry.Marker != nil && s.hidesLockedVersion(entry):
-			case !s.destroyVersion(s.bucket, entry, catalog.AuditPurge):
-				s.withdrawVersion(entry)
-			case entry.Marker != nil:
-				s.response.DeleteMarkerCount++
-				s.requireConfirmation(entry.Key)
-			case entry.Object != nil:
-				s.response.VersionCount++
-			}
-		})
+		purgeRecords(s, table, func(_ []byte, entry *schema.HistoryRecord) { s.purgeHistoryEntry(entry) })
 	case schema.TableObject:
 		purgeRecords(s, table, func(key []byte, object *schema.ObjectRecord) {
 			entry := &schema.HistoryRecord{Key: schema.GetObjectName(s.bucket.Name, key), Object: object}
@@ -121,6 +123,47 @@ func (s *purgeStep) purgeTable(table byte) {
 	}
 }
 
+// purgeHistoryEntry takes the entries of a key from the newest to the oldest.
+func (s *purgeStep) purgeHistoryEntry(entry *schema.HistoryRecord) {
+	s.addPurgeMarker(s.bucket, entry.Key)
+	if s.bucket.HasLocks && entry.Key != s.visitedKey {
+		s.visitedKey = entry.Key
+		s.hasNewerEntry = s.FindLatestEntry(s.bucket.Name, entry.Key).Sequence != entry.Sequence
+		s.hasLockedVersion = nil
+	}
+	switch {
+	case entry.Marker != nil && s.bucket.HasLocks && !s.hasNewerEntry && s.mayHaveLockedVersion():
+		// A locked version would be current without this marker.
+		s.hasNewerEntry = true
+	case !s.destroyVersion(s.bucket, entry, catalog.AuditPurge):
+		s.withdrawVersion(entry)
+		s.hasNewerEntry = true
+	case entry.Marker != nil:
+		s.response.DeleteMarkerCount++
+		s.requireConfirmation(entry.Key)
+	case entry.Object != nil:
+		s.response.VersionCount++
+	}
+}
+
+// mayHaveLockedVersion searches the history of s.visitedKey once. From format 6 on, it assumes a locked version in a history that one
+// step cannot remove. The client repeats a purge of several steps, and so removes the latest marker last.
+func (s *purgeStep) mayHaveLockedVersion() bool {
+	if s.hasLockedVersion != nil {
+		return *s.hasLockedVersion
+	}
+	s.hasLockedVersion = new(false)
+	budget := s.limitWork(catalog.MaxDeleteCount)
+	for _, entry := range s.ScanHistory(s.bucket.Name, s.visitedKey) {
+		if budget == 0 || s.isLocked(entry.Object) {
+			s.hasLockedVersion = new(true)
+			break
+		}
+		budget--
+	}
+	return *s.hasLockedVersion
+}
+
 // auditPurgeWithoutVersion records the purge of an unfinished upload, or of a segment in its retention.
 func (s *purgeStep) auditPurgeWithoutVersion(key, kind string, id catalog.Tag) {
 	s.AppendAudit(catalog.AuditPurge, s.bucket.Name, key, fmt.Sprintf("%x %s", id, kind))
@@ -134,7 +177,7 @@ func (s *purgeStep) requireConfirmation(key string) {
 func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {
 	lower, upper := queries.GetPurgeRange(table, s.selection)
 	for key, record := range queries.ScanRecords[Record](&s.View, lower, upper) {
-		if s.removedCount == catalog.MaxDeleteCount {
+		if s.removedCount == catalog.MaxDeleteCount || s.sourceCount >= s.limitWork(maxStepSourceCount) {
 			s.response.NextCursor = slices.Clone(key)
 			return
 		}

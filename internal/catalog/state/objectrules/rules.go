@@ -1,11 +1,23 @@
 // Package objectrules applies the commands that change buckets, keys, versions and uploads.
 package objectrules
 
-import "github.com/tinmoor/coset/internal/catalog/state/clusterrules"
+import (
+	"math"
+
+	"github.com/tinmoor/coset/internal/catalog/state/clusterrules"
+)
 
 // Rules extends a transaction with the rules for objects. They register and release segments through clusterrules.
 type Rules struct {
 	clusterrules.Rules
 	// isPurging makes retired segments die at the next tick.
 	isPurging bool
+}
+
+// limitWork returns limit from format 6 on. Before, a command has no such limit, because it must store what a voter of release 0.5.0 stores.
+func (t *Rules) limitWork(limit int) int {
+	if t.HasFormat6() {
+		return limit
+	}
+	return math.MaxInt
 }

@@ -25,7 +25,7 @@ func (v *View) ScanRecipientGrants(recipient, bucket string, scopes iter.Seq[seg
 			scanPrefix := func(start []byte) bool {
 				for isValid := iterator.SeekGE(start); isValid && bytes.HasPrefix(iterator.Key(), start); isValid = iterator.Next() {
 					key, signed := iterator.Key(), new(grant.Signed)
-					if !v.RecordError(key, codec.Unmarshal(iterator.Value(), signed)) || !yield(grant.ID(key[len(key)-len(grant.ID{}):]), signed) {
+					if !v.decodeRecord(key, iterator.Value(), signed) || !yield(grant.ID(key[len(key)-len(grant.ID{}):]), signed) {
 						return false
 					}
 				}

@@ -24,8 +24,7 @@ func (v *View) FindHistoryEntry(bucket, key string, id catalog.Tag) *schema.Hist
 }
 
 func (v *View) FindNewestHistoryEntry(bucket, key string) *schema.HistoryRecord {
-	prefix := schema.MakeNamePrefix(schema.TableHistory, bucket, key)
-	for _, entry := range ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
+	for _, entry := range v.ScanHistory(bucket, key) {
 		return entry
 	}
 	return nil
@@ -44,6 +43,17 @@ func (v *View) ScanEntriesAbove(bucket, key string, sequence uint64) iter.Seq[*s
 			}
 		}
 	}
+}
+
+// ScanHistory yields the history of key, newest first.
+func (v *View) ScanHistory(bucket, key string) iter.Seq2[[]byte, *schema.HistoryRecord] {
+	prefix := schema.MakeNamePrefix(schema.TableHistory, bucket, key)
+	return ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix))
+}
+
+// ScanHistoryFromOldest yields the entries of the history of key that are above sequence, oldest first.
+func (v *View) ScanHistoryFromOldest(bucket, key string, sequence uint64) iter.Seq2[[]byte, *schema.HistoryRecord] {
+	return scanRecordsBackward[schema.HistoryRecord](v, schema.MakeNamePrefix(schema.TableHistory, bucket, key), schema.MakeHistoryKey(bucket, key, sequence))
 }
 
 // FindLatestEntry returns the first entry of ScanEntriesAbove, or nil.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -44,7 +43,7 @@ func (l *listing[Record]) fillPage(v *View) {
 	v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
 		for l.isTruncated = iterator.First(); l.isTruncated && remainingCount > 0; remainingCount-- {
 			var record Record
-			if !v.RecordError(lower, codec.Unmarshal(iterator.Value(), &record)) {
+			if !v.decodeRecord(lower, iterator.Value(), &record) {
 				return
 			}
 			l.lastName = l.getName(iterator.Key(), &record)

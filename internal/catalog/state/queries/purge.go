@@ -76,14 +76,17 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 		return v.listFormerKeys(schema.TableFormerKey, request), nil
 	}
 	page := new(catalog.PurgedPage)
+	search := v.NewHolderSearch(MaxHolderEntryCount)
+	firstReadCount := v.Work.ReadCount
 	lower, upper := getPageRange(schema.TablePurged, request)
 	for key, record := range ScanRecords[schema.PurgedRecord](v, lower, upper) {
 		purged := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
-		var holders []catalog.SharedSegment
+		page.IsAtReadLimit = v.Work.ReadCount-firstReadCount > maxPageReadCount
+		var users []Reference
 		if !record.IsDead && request.AcceptsShared {
-			holders = v.ListHolders(selection.Bucket, purged)
+			users = search.ListUsers(selection.Bucket, purged.ID)
 		}
-		if !record.IsDead && holders == nil || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit {
+		if !record.IsDead && len(users) == 0 || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit || page.IsAtReadLimit {
 			page.Next = &purged
 			break
 		}
@@ -91,7 +94,9 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 			page.Segments = append(page.Segments, purged)
 		}
 		// A page with MaxListLimit long keys fits in a reply. The purge names the other holders once these are gone.
-		page.Shared = append(page.Shared, holders[:min(len(holders), catalog.MaxListLimit-len(page.Shared))]...)
+		for _, user := range users[:min(len(users), catalog.MaxListLimit-len(page.Shared))] {
+			page.Shared = append(page.Shared, search.DescribeHolder(selection.Bucket, purged, user))
+		}
 	}
 	if page.Next == nil && len(page.Segments) == 0 && v.hasKeylessRetention(selection.Bucket) {
 		page.Next = &catalog.PurgedSegment{Key: selection.Key}

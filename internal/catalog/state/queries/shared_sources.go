@@ -7,7 +7,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
@@ -23,7 +22,7 @@ func (v *View) FindLastSource(head segment.ID, partList uint64) segment.ID {
 	if prefix := schema.MakeKey(schema.TablePart, partList); partList != 0 {
 		v.useIterator(prefix, schema.MakePrefixEnd(prefix), func(iterator *pebble.Iterator) {
 			if iterator.Last() {
-				v.RecordError(prefix, codec.Unmarshal(iterator.Value(), &last))
+				v.decodeRecord(prefix, iterator.Value(), &last)
 			}
 		})
 	}
@@ -32,12 +31,21 @@ func (v *View) FindLastSource(head segment.ID, partList uint64) segment.ID {
 
 // ListReferences returns none for sources that were never copied.
 func (v *View) ListReferences(lastSource segment.ID) (references []Reference) {
+	if cached, isCached := v.referenceCache[lastSource]; isCached {
+		return cached
+	}
 	prefix := schema.MakeReferencePrefix(lastSource)
 	for key, record := range ScanRecords[schema.ReferenceRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
 		references = append(references, Reference{record, schema.GetLastSegmentID(key)})
 	}
+	if v.referenceCache != nil {
+		v.referenceCache[lastSource] = references
+	}
 	return references
 }
+
+// CacheReferences makes ListReferences read each list once. The caller changes no reference afterwards.
+func (v *View) CacheReferences() { v.referenceCache = map[segment.ID][]Reference{} }
 
 // HasOtherUser reports whether a version other than that of head still uses the sources of references.
 func HasOtherUser(references []Reference, head segment.ID) bool {
@@ -64,43 +72,15 @@ func (v *View) isMovedAway(bucket string, head segment.ID, partList uint64, isRe
 	})
 }
 
-// ListHolders returns the versions that keep the purged segment from dying: those that use it and are not being purged.
-func (v *View) ListHolders(bucket string, purged catalog.PurgedSegment) (holders []catalog.SharedSegment) {
-	references := v.ListReferences(purged.ID)
-	for _, reference := range references {
-		if reference.IsEnded || v.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, reference.Head), new(schema.PurgedRecord)) {
-			continue
-		}
-		holders = append(holders, catalog.SharedSegment{
-			Key: purged.Key, Holder: reference.Key, Version: catalog.GetTag(reference.Head), HasOtherContents: v.hasOtherContents(bucket, reference.Key, references),
-		})
-	}
-	return holders
-}
-
-// hasOtherContents reports whether key has an unfinished upload, or a current or kept version that is not among references.
-// It assumes so after catalog.MaxListLimit history entries.
-func (v *View) hasOtherContents(bucket, key string, references []Reference) bool {
-	isOther := func(object *schema.ObjectRecord) bool {
-		return object != nil && !slices.ContainsFunc(references, func(reference Reference) bool { return reference.Head == object.Head })
-	}
-	prefix, entryCount := schema.MakeNamePrefix(schema.TableHistory, bucket, key), 0
-	for _, entry := range ScanRecords[schema.HistoryRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
-		if entryCount++; isOther(entry.Object) || entryCount == catalog.MaxListLimit {
-			return true
-		}
-	}
-	return isOther(v.FindObject(bucket, key)) || v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableUpload, bucket, key)) ||
-		v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableStream, bucket, key))
-}
-
 // listFormerKeys returns one page of the keys in table, TableRetired or TableFormerKey, whose former sources another version still uses.
 func (v *View) listFormerKeys(table byte, request *catalog.ListPurgedRequest) *catalog.PurgedPage {
 	page, scannedCount := new(catalog.PurgedPage), 0
+	v.CacheReferences()
+	firstReadCount := v.Work.ReadCount
 	lower, upper := getPageRange(table, request)
 	for key, record := range ScanRecords[schema.RetiredRecord](v, lower, upper) {
 		former := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
-		if scannedCount++; scannedCount > catalog.MaxListLimit {
+		if scannedCount++; scannedCount > catalog.MaxListLimit || v.Work.ReadCount-firstReadCount > maxPageReadCount {
 			page.Next = &former
 			break
 		}

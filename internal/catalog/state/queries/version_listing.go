@@ -7,7 +7,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
-	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -136,12 +135,12 @@ func (l *versionListing) takeEntry() *schema.HistoryRecord {
 	}
 	entry := new(schema.HistoryRecord)
 	if l.history.Valid() {
-		l.RecordError(l.history.Key(), codec.Unmarshal(l.history.Value(), entry))
+		l.decodeRecord(l.history.Key(), l.history.Value(), entry)
 	}
 	if l.objects.Valid() {
 		if key := schema.GetObjectName(l.request.Bucket, l.objects.Key()); !l.history.Valid() || key <= entry.Key {
 			entry = &schema.HistoryRecord{Key: key, Object: new(schema.ObjectRecord)}
-			l.RecordError(l.objects.Key(), codec.Unmarshal(l.objects.Value(), entry.Object))
+			l.decodeRecord(l.objects.Key(), l.objects.Value(), entry.Object)
 			l.objects.Next()
 			return entry
 		}

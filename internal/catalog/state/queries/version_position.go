@@ -6,7 +6,6 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
-	"github.com/tinmoor/coset/internal/codec"
 )
 
 // timedPositionFlag marks the Sequence of a catalog.VersionPosition that encodes a timedPosition.
@@ -75,7 +74,7 @@ func (l *versionListing) wasUnlisted(aliases []uint64) bool {
 func (l *versionListing) findSequenceOfPromoted(key string, position timedPosition) uint64 {
 	for isValid := l.history.SeekLT(schema.MakeHistoryKey(l.request.Bucket, key, position.sequence)); isValid; isValid = l.history.Prev() {
 		var entry schema.HistoryRecord
-		if !l.RecordError(l.history.Key(), codec.Unmarshal(l.history.Value(), &entry)) || entry.Key != key || entry.GetStartTime() > position.startTime {
+		if !l.decodeRecord(l.history.Key(), l.history.Value(), &entry) || entry.Key != key || entry.GetStartTime() > position.startTime {
 			break
 		}
 		position.sequence = entry.Sequence

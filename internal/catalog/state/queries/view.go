@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // View reads one consistent state of the catalog. After a storage error its reads find nothing, and
@@ -22,7 +23,22 @@ type View struct {
 	// SparseRange is set by a scan that stepped over more than MaxScannedRecordCount records. Such a scan
 	// is slow because of deleted records, and stays so until the range is compacted.
 	SparseRange *KeyRange
+	Work        Work
+	// referenceCache is nil unless CacheReferences was called.
+	referenceCache map[segment.ID][]Reference
 }
+
+// Work counts what a View has read. It is equal on voters of one release with equal states, so a query may end its page by it.
+// A command must not depend on it, because another release may read other records for the same result.
+type Work struct {
+	// ReadCount counts lookups, seeks and steps. A scan is counted at its end.
+	ReadCount int
+	// DecodedBytes counts the values that were decoded.
+	DecodedBytes int
+}
+
+// maxPageReadCount is the number of reads after which a query whose entries differ in cost ends its page.
+const maxPageReadCount = 10_000
 
 // KeyRange is the database keys from Start to End, inclusive.
 type KeyRange struct{ Start, End []byte }
@@ -51,14 +67,21 @@ func (v *View) RecordError(key []byte, err error) bool {
 
 // LoadRecord decodes the value of key into record, and reports whether the key exists.
 func (v *View) LoadRecord(key []byte, record any) bool {
+	v.Work.ReadCount++
 	if cached := v.Cache.findRecord(key); cached != nil {
-		return cached.value != nil && v.RecordError(key, codec.Unmarshal(cached.value, record))
+		return cached.value != nil && v.decodeRecord(key, cached.value, record)
 	}
 	value, closer, err := v.Reader.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) || !v.RecordError(key, err) {
 		return false
 	}
 	defer closer.Close()
+	return v.decodeRecord(key, value, record)
+}
+
+// decodeRecord reports whether the view has had no error, including that of decoding value.
+func (v *View) decodeRecord(key, value []byte, record any) bool {
+	v.Work.DecodedBytes += len(value)
 	return v.RecordError(key, codec.Unmarshal(value, record))
 }
 
@@ -77,7 +100,10 @@ func (v *View) useIterator(lower, upper []byte, use func(*pebble.Iterator)) {
 	iterator, err := v.Reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if v.RecordError(lower, err) {
 		use(iterator)
-		if iterator.Stats().InternalStats.PointCount > MaxScannedRecordCount {
+		stats := iterator.Stats()
+		v.Work.ReadCount += stats.ForwardSeekCount[pebble.InterfaceCall] + stats.ReverseSeekCount[pebble.InterfaceCall] +
+			stats.ForwardStepCount[pebble.InterfaceCall] + stats.ReverseStepCount[pebble.InterfaceCall]
+		if stats.InternalStats.PointCount > MaxScannedRecordCount {
 			v.SparseRange = &KeyRange{Start: lower, End: upper}
 			if iterator.Valid() {
 				v.SparseRange.End = schema.MakeNextKey(iterator.Key())
@@ -93,7 +119,21 @@ func ScanRecords[Record any](v *View, lower, upper []byte) iter.Seq2[[]byte, *Re
 		v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
 			for isValid := iterator.First(); isValid; isValid = iterator.Next() {
 				record := new(Record)
-				if !v.RecordError(lower, codec.Unmarshal(iterator.Value(), record)) || !yield(iterator.Key(), record) {
+				if !v.decodeRecord(lower, iterator.Value(), record) || !yield(iterator.Key(), record) {
+					return
+				}
+			}
+		})
+	}
+}
+
+// scanRecordsBackward is ScanRecords in descending order.
+func scanRecordsBackward[Record any](v *View, lower, upper []byte) iter.Seq2[[]byte, *Record] {
+	return func(yield func([]byte, *Record) bool) {
+		v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
+			for isValid := iterator.Last(); isValid; isValid = iterator.Prev() {
+				record := new(Record)
+				if !v.decodeRecord(lower, iterator.Value(), record) || !yield(iterator.Key(), record) {
 					return
 				}
 			}
