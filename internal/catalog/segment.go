@@ -102,7 +102,7 @@ type ShareState uint8
 
 // The statements about a share.
 const (
-	// ShareUnknown means that the segment is not registered but may still be, or is unconfirmed after a restore. Keep the share.
+	// ShareUnknown means that the segment is not registered but may still be, or is unconfirmed or protected after a restore. Keep the share.
 	ShareUnknown ShareState = iota
 	// ShareLive means that the segment is at, or is moving to, a placement with the group.
 	ShareLive

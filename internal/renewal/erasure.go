@@ -165,20 +165,23 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID) (remains [
 	return remains, h.options.Store.GetKeyTable().Flush()
 }
 
-// omitProtected removes the statements that reject rows beyond their share length, while a restore protects the lost shares. The lost
-// history may have committed those rows after the child was stored. The cached map may be from before the restore.
+// omitProtected removes the statements on shares whose rows a restore protects. Even an old key block stays: the groups that an
+// extent has left since the restore have the further rows only in that generation. The cached map may be from before the restore.
 func (h *Holder) omitProtected(ctx context.Context, statements []keyrenewal.Statement) []keyrenewal.Statement {
-	rejectsFurtherRows := func(statement keyrenewal.Statement) bool {
+	// Without a map, every share with further rows is protected.
+	var clusterMap *topology.Map
+	isProtected := func(statement keyrenewal.Statement) bool {
 		stored, _ := h.options.Store.Stat(statement.ID)
-		return stored.Length > max(statement.ShareLength, h.generations.Stat(statement.ID, statement.Decision).Length)
+		return clusterMap.ProtectsRows(stored.Descriptor.UploadEpoch, stored.Length, statement.ShareLength)
 	}
-	if !slices.ContainsFunc(statements, rejectsFurtherRows) {
+	if !slices.ContainsFunc(statements, isProtected) {
 		return statements
 	}
-	if clusterMap, err := callCatalog(ctx, h.options.Catalog.RefreshMap); err == nil && !clusterMap.HasProtectedShares {
-		return statements
+	refreshed, err := callCatalog(ctx, h.options.Catalog.RefreshMap)
+	if err == nil {
+		clusterMap = refreshed
 	}
-	return slices.DeleteFunc(statements, rejectsFurtherRows)
+	return slices.DeleteFunc(statements, isProtected)
 }
 
 // SelectErasable returns those of ids, which have moved to placement, that this server may erase in all generations. For a segment with

@@ -167,7 +167,9 @@ func (p *pass) visitChunk(ctx context.Context, entries []catalog.IndexEntry) (is
 		if selected, isLost := held.SelectGeneration(p.config, statement); selected != statement.Decision.Generation ||
 			isLost && !p.config.SatisfiesWriteRule(answered, statement.Dimension) {
 			isDecided, p.firstErr = false, cmp.Or(p.firstErr, fmt.Errorf("too few holders of segment %s answer with its decided generation", statement.ID))
-		} else if entry := &entries[position]; p.renews && (entry.IsKeyDue || entry.AreRowsDue && p.renewsRows) {
+		} else if entry := &entries[position]; p.renews && (entry.IsKeyDue || entry.AreRowsDue) && p.hasProtectedRows(entry, held) {
+			p.firstErr = cmp.Or(p.firstErr, fmt.Errorf("extent %s has rows that a newer backup may need, and is renewed only after coset admin release-lost-shares", statement.ID))
+		} else if p.renews && (entry.IsKeyDue || entry.AreRowsDue && p.renewsRows) {
 			key := batchKey{statement.Dimension, findCandidates(held, statement.Decision.Generation), entry.AreRowsDue && p.renewsRows}
 			groups[key] = append(groups[key], statement.ID)
 		} else if p.renews && entry.AreRowsDue {
@@ -180,6 +182,13 @@ func (p *pass) visitChunk(ctx context.Context, entries []catalog.IndexEntry) (is
 		}
 	}
 	return isDecided, nil
+}
+
+// hasProtectedRows reports whether so many holders would keep the parent generation that the batch might not end, which would stop
+// the renewal of the placement's other segments.
+func (p *pass) hasProtectedRows(entry *catalog.IndexEntry, held *survey.Holdings) bool {
+	otherHolders := p.config.Shape.GetAllShares().Subtract(held.Longer)
+	return p.options.Catalog.GetCachedMap().ProtectsEpoch(entry.Descriptor.UploadEpoch) && !p.config.SatisfiesWriteRule(otherHolders, entry.Descriptor.Dimension)
 }
 
 // batchKey is what the segments of a batch have in common.

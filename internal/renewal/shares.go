@@ -67,8 +67,8 @@ func (h *Holder) checkParentShare(batch *keyrenewal.Batch, parent *keyrenewal.St
 		return errcode.New(errcode.Precondition, "the share of segment %s is open, or lacks %d verified bytes or dimension %d", parent.ID, parent.ShareLength, parent.Dimension)
 	}
 	// The child omits the rows beyond the committed length, whose commit a restore may have lost.
-	if clusterMap := h.options.Catalog.GetCachedMap(); batch.RenewsRows && info.Length > parent.ShareLength &&
-		(!info.Descriptor.IsExtent || clusterMap == nil || clusterMap.HasProtectedShares) {
+	isProtected := h.options.Catalog.GetCachedMap().ProtectsRows(info.Descriptor.UploadEpoch, info.Length, parent.ShareLength)
+	if batch.RenewsRows && info.Length > parent.ShareLength && (!info.Descriptor.IsExtent || isProtected) {
 		return errcode.New(errcode.Precondition, "the share of segment %s has %d bytes, of which the batch would keep only %d", parent.ID, info.Length, parent.ShareLength)
 	}
 	return nil

@@ -28,3 +28,24 @@ func TestRestoreKeepsTheReferencesOfCopies(t *testing.T) {
 		require.Zero(t, f.countHeldShares(clustertest.AllServers))
 	})
 }
+
+func TestDeleteAfterRestoreErasesNothingUntilTheRelease(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{SweepInterval: 6 * time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		older := f.writeBackup()
+		newer := f.writeBackup()
+		restoreAndDelete := func(file []byte) {
+			f.restoreBackup(file)
+			f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+			f.requireContents()
+			f.runCommand(0, "rm", bucket+"/key")
+			time.Sleep(10 * time.Second)
+		}
+		restoreAndDelete(older)
+		restoreAndDelete(newer)
+		f.WaitUntilHealthy()
+		require.Contains(t, f.runCommand(4, "rm", "--purge", "--timeout", "3s", bucket+"/key"), "release-lost-shares")
+		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+		f.waitUntil("the servers have erased the shares", func() bool { return f.countHeldShares(clustertest.AllServers) == 0 })
+	})
+}

@@ -15,8 +15,8 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/renewal"
-	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/generation"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/share/store/keytable"
 	"github.com/tinmoor/coset/internal/topology"
@@ -92,20 +92,55 @@ func TestRenewalOfRowsOverwritesKeyBlockOfRemovedFile(t *testing.T) {
 	})
 }
 
+// appendUncommittedRow makes every share of the extent one row longer than the catalog knows.
+func (f *fixture) appendUncommittedRow() {
+	extent := f.findExtent()
+	code, err := f.config.GetCode(extent.Descriptor.Dimension)
+	require.NoError(f.t, err)
+	for _, holder := range f.config.ListServers() {
+		row := make([]byte, segment.BlockSize)
+		index, _ := f.config.GetShareIndex(holder)
+		require.NoError(f.t, segment.WriteFingerprints(code, extent.ID, index, extent.ShareLength, row))
+		_, err := f.GetServer(holder).Store.WriteRepaired(extent.Descriptor, extent.ShareLength, row, extent.ShareLength+segment.BlockSize, store.Verified)
+		require.NoError(f.t, err)
+	}
+}
+
+// The groups that the extent leaves after the restore would have its further rows only in the original generation.
+func TestRestoreProtectsTheKeyBlocksOfALongerExtent(t *testing.T) {
+	runFixture(t, clustertest.Options{}, keysOnly, func(f *fixture) {
+		extent := f.findExtent()
+		restoreFile := f.backUpCatalog()
+		f.appendUncommittedRow()
+		countOriginalHolders := func() (count int) {
+			for _, holder := range f.config.ListServers() {
+				for _, held := range generation.NewStore(f.GetServer(holder).Store).ListGenerations(extent.ID).Held {
+					if held.Generation.IsOriginal() {
+						count++
+					}
+				}
+			}
+			return count
+		}
+		f.renewUntil(acceptStep)
+		f.startRestoredCatalog(restoreFile)
+		f.WaitUntil(waitTimeout, "the catalog has adopted the child", func() bool { return !f.findExtent().Decision.Generation.IsOriginal() })
+		time.Sleep(20 * time.Second)
+		require.Equal(f.t, f.config.CountShares(), countOriginalHolders())
+
+		require.NoError(f.t, f.Session.Catalog.ReleaseLostShares(f.t.Context()))
+		f.renewAll()
+		require.Zero(f.t, countOriginalHolders())
+		f.requireReadable()
+	})
+}
+
 // The child lacks the extent's last row. The restored catalog cannot tell whether the lost history has committed that.
 func TestAdoptionKeepsRowsThatRestoreProtects(t *testing.T) {
 	skipUnlessLong(t)
 	runFixture(t, clustertest.Options{}, allRows, func(f *fixture) {
 		extent, restoreFile := f.findExtent(), f.backUpCatalog()
-		code, err := f.config.GetCode(extent.Descriptor.Dimension)
-		require.NoError(f.t, err)
-		for _, holder := range f.config.ListServers() {
-			row := make([]byte, segment.BlockSize)
-			index, _ := f.config.GetShareIndex(holder)
-			require.NoError(f.t, segment.WriteFingerprints(code, extent.ID, index, extent.ShareLength, row))
-			_, err := f.GetServer(holder).Store.WriteRepaired(extent.Descriptor, extent.ShareLength, row, extent.ShareLength+segment.BlockSize, store.Verified)
-			require.NoError(f.t, err)
-		}
+		f.appendUncommittedRow()
 		countLongShares := func() (count int) {
 			for _, holder := range f.config.ListServers() {
 				if info, _ := f.GetServer(holder).Store.Stat(extent.ID); info.Length > extent.ShareLength {

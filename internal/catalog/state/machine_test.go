@@ -195,12 +195,13 @@ func TestRestoreProtectsSharesOfLostCommits(t *testing.T) {
 	h.requireCode(errcode.Stale, makeCommit("lost", lost))
 	h.closeOpenEpochs()
 	require.Equal(t, catalog.ShareLive, h.classifyShare(0, kept).State)
-	require.Equal(t, catalog.ShareAbsent, h.classifyShare(0, abandoned.Record).State)
+	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, abandoned.Record).State, "a backup of another history may have this segment")
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(0, lost.Record).State)
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, kept).State, "a lost move may have filled this group")
 	h.requireCode(errcode.OK, catalog.Mutation{ReleaseLostShares: &catalog.Empty{}})
 	require.Equal(t, catalog.ShareUnknown, h.classifyShare(5, kept).State, "the segment has not been located")
 	require.Equal(t, catalog.ShareDead, h.classifyShare(0, lost.Record).State)
+	require.Equal(t, catalog.ShareDead, h.classifyShare(0, abandoned.Record).State)
 }
 
 func TestDamagedRecordIsAnErrorAndNeverAStatement(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -83,10 +84,52 @@ func TestDeathOfRestoredSegmentReachesEveryGroup(t *testing.T) {
 	h := newHarness(t)
 	id := h.commitKey("key", 1).Descriptor.ComputeID()
 	h.restoreState()
+	h.releaseLostShares()
 	h.requireCode(errcode.OK, makeDelete("key"))
 	h.advanceClock(testRetention + 1)
 	for _, group := range h.config.Groups {
 		require.Equal(t, []catalog.Statement{{ID: id, State: catalog.ShareDead}}, h.ListDeadSegments(&catalog.DeadLogRequest{Group: group.ID}).Statements)
+	}
+}
+
+func TestOnlyAPurgeErasesARestoredSegmentBeforeTheRelease(t *testing.T) {
+	h := newHarness(t)
+	deleted := h.commitKey("deleted", 1)
+	overwritten := h.commitKey("overwritten", 1)
+	purged := h.commitKey("purged", 1)
+	upload := h.createUpload("aborted")
+	part := h.newSegment(1)
+	h.requireCode(errcode.OK, makeRegisterPart(upload, 1, &part))
+	for range epochsPerWindow + 1 {
+		h.advanceClock(testUploadWindow/epochsPerWindow + 1)
+	}
+	// A release marks all closed epochs, which must not override the protection of a later restore.
+	h.releaseLostShares()
+	h.restoreState()
+	h.requireCode(errcode.OK, catalog.Mutation{AcceptLostCommits: new(catalog.Empty)})
+	recent := h.commitKey("overwritten", 1)
+	h.requireCode(errcode.OK, makeDelete("deleted", "overwritten"))
+	h.requireCode(errcode.OK, catalog.Mutation{AbortUpload: &upload})
+	h.requireCode(errcode.OK, makePurge("purged", false))
+	h.advanceClock(testRetention + 1)
+
+	group := h.getMap().FindPlacement(recent.Placement).Groups[0]
+	states := map[segment.ID]catalog.ShareState{}
+	for _, statement := range h.ListDeadSegments(&catalog.DeadLogRequest{Group: group}).Statements {
+		states[statement.ID] = statement.State
+	}
+	require.Equal(t, catalog.ShareDead, states[purged.Descriptor.ComputeID()])
+	require.Equal(t, catalog.ShareDead, states[recent.Descriptor.ComputeID()])
+	protected := []catalog.SegmentRecord{deleted, overwritten, part.Record}
+	for _, record := range protected {
+		require.Nil(t, h.FindSegment(record.Descriptor.ComputeID()))
+		require.Contains(t, states, record.Descriptor.ComputeID())
+		require.Equal(t, catalog.ShareUnknown, states[record.Descriptor.ComputeID()])
+		require.Equal(t, catalog.ShareUnknown, h.classifyShare(group, record).State)
+	}
+	h.releaseLostShares()
+	for _, record := range protected {
+		require.Equal(t, catalog.ShareDead, h.classifyShare(group, record).State)
 	}
 }
 

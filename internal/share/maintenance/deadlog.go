@@ -101,7 +101,7 @@ func (c *Collector) fetchDeadLogPage(ctx context.Context, cursor uint64) (*catal
 	return c.Catalog.ListDeadSegments(ctx, c.Credentials.GetSelf().Server.Group, cursor)
 }
 
-// applyDeadLogPage erases the dead segments of the next page. A moved-away statement may be arbitrarily old, so it only queues its share.
+// applyDeadLogPage erases the dead segments of the next page. Any other statement may be arbitrarily old, so it only queues its share.
 func (c *Collector) applyDeadLogPage(ctx context.Context) (isTruncated bool, err error) {
 	page, err := c.fetchDeadLogPage(ctx, c.deadLog.cursor)
 	if err != nil {

@@ -146,6 +146,19 @@ func (c *Collector) keepForNextSweep(uploadEpoch uint64) {
 	c.sweep.next.CheckedEpoch = min(c.sweep.next.CheckedEpoch, uploadEpoch)
 }
 
+// keepUntilRelease is keepForNextSweep that also works between two sweeps and across a restart. The dead log names a protected
+// share only once, and its upload epoch may have been checked long ago.
+func (c *Collector) keepUntilRelease(uploadEpoch uint64) {
+	c.keepForNextSweep(uploadEpoch)
+	if clusterMap := c.Catalog.GetCachedMap(); clusterMap != nil && clusterMap.HasProtectedShares {
+		c.sweep.awaitsRelease = true
+	}
+	if uploadEpoch < c.sweep.saved.CheckedEpoch {
+		c.sweep.saved.CheckedEpoch = uploadEpoch
+		saveState(c.Store, c.Logger, sweepStateName, c.sweep.saved)
+	}
+}
+
 // listSweepBatches yields the quarantined shares, the new ones and the next quota of the old ones, or all after a gap in the dead log.
 func (c *Collector) listSweepBatches(quota int) iter.Seq2[[]segment.ID, error] {
 	previous, next := c.sweep.saved, &c.sweep.next

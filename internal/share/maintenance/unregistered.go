@@ -20,7 +20,7 @@ type retentionReason string
 const (
 	releaseStep = "an administrator must run 'coset admin release-lost-shares --confirm'"
 
-	reasonProtected   retentionReason = "commits that a restore of the catalog has lost; " + releaseStep
+	reasonProtected   retentionReason = "commits that a restore of the catalog has lost, or that a newer backup may need; " + releaseStep
 	reasonQuarantined retentionReason = "failed uploads or missed deletions in its quarantine; " + releaseStep
 	reasonOpenEpoch   retentionReason = "uncommitted uploads until their upload epoch closes, or an unfinished upgrade of the cluster is ended"
 )
@@ -35,6 +35,9 @@ type retainedClass struct {
 func (c *Collector) recordUnregistered(shares []*dueShare) {
 	for _, share := range shares {
 		class := c.getRetainedClass(share)
+		if class.reason == reasonProtected {
+			c.keepUntilRelease(share.uploadEpoch)
+		}
 		c.withLock(func() {
 			entry := c.queue.byID[share.id]
 			if entry != nil {
@@ -95,9 +98,8 @@ func (c *Collector) getRetainedClass(share *dueShare) retainedClass {
 // mayHaveLostRows reports whether share is longer than the length that a restored catalog has for its extent. The further rows
 // may belong to lost commits, so it counts as unregistered until their release.
 func (c *Collector) mayHaveLostRows(share *dueShare) bool {
-	clusterMap, committedLength := c.Catalog.GetCachedMap(), share.statement.ShareLength
-	return committedLength > 0 && share.length > committedLength &&
-		(clusterMap == nil || clusterMap.HasProtectedShares && share.uploadEpoch < clusterMap.RestoreEpoch)
+	committedLength := share.statement.ShareLength
+	return committedLength > 0 && c.Catalog.GetCachedMap().ProtectsRows(share.uploadEpoch, share.length, committedLength)
 }
 
 func isRegistered(statement catalog.Statement) bool {

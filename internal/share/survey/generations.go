@@ -30,6 +30,8 @@ type Holdings struct {
 	Generations []Holding
 	// Ahead have a higher decision than the statement. Open may still get rows from the writer.
 	Ahead, Open mrlrc.ShareSet
+	// Longer holds the servers whose share has rows beyond the committed length.
+	Longer mrlrc.ShareSet
 }
 
 // Find returns the holding of generation, which may be empty.
@@ -53,6 +55,9 @@ func (h *Holdings) addAnswer(shareIndex int, statement *keyrenewal.Statement, an
 		holding := &h.Generations[index]
 		if holding.KeyHolders.Add(shareIndex); held.Length >= statement.ShareLength {
 			holding.Holders.Add(shareIndex)
+		}
+		if held.Length > statement.ShareLength {
+			h.Longer.Add(shareIndex)
 		}
 		if min(held.Length, held.VerifiedLength) >= statement.ShareLength {
 			holding.Verified.Add(shareIndex)

@@ -164,16 +164,22 @@ func (t *Rules) switchPlacement(id segment.ID, record *schema.SegmentRecord, fro
 	t.moveExposure(from.ID, oldSequence, record, leftGroups)
 }
 
-func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, isPurged bool) {
+// UnregisterSegment is the only end of a registered segment. isPurged means that a purge causes it, and isErasureAwaited that some
+// purge waits for it, which may be that of an earlier user of the segment.
+func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, isPurged, isErasureAwaited bool) {
 	t.DeleteRecord(schema.MakeSegmentKey(id))
 	for key := range t.ScanNames(id) {
 		t.DeleteRecord(key)
 	}
 	t.removeIndexEntry(record)
+	uploadEpoch := record.Record.Descriptor.UploadEpoch
+	switch {
+	case !isPurged && t.HasFormat6() && t.Cluster.Map.ProtectsEpoch(uploadEpoch):
+		t.declareProtected(id)
 	// A move that a restore has lost may have left shares in any group.
-	if isPurged || record.Record.Descriptor.UploadEpoch < t.Cluster.Map.RestoreEpoch {
+	case isErasureAwaited || uploadEpoch < t.Cluster.Map.RestoreEpoch:
 		t.DeclarePurged(id)
-	} else {
+	default:
 		t.DeclareDead(id, record.Record.Placement)
 	}
 }

@@ -25,6 +25,14 @@ func (t *Rules) DeclarePurged(id segment.ID) {
 	}
 }
 
+// declareProtected tells every group that a segment is no longer registered, and that a newer backup may need it. The servers treat
+// its shares like those of a lost commit: they confirm no purge in its bucket, and erase them after the release.
+func (t *Rules) declareProtected(id segment.ID) {
+	for _, group := range t.Config.Groups {
+		t.appendStatement(group.ID, catalog.Statement{ID: id, State: catalog.ShareUnknown})
+	}
+}
+
 func (t *Rules) appendStatement(group topology.GroupID, statement catalog.Statement) {
 	bounds := t.GetDeadLogBounds(group)
 	bounds.End++

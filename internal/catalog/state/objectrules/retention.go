@@ -66,7 +66,7 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 	isMoved := slices.ContainsFunc(references, func(reference queries.Reference) bool { return reference.Head == due.Segment && reference.IsMoved })
 	keepsHead := isShared && (lastSource == due.Segment || isMoved && !isPurged)
 	unregister := func(id segment.ID, record *schema.SegmentRecord) {
-		if t.UnregisterSegment(id, record, isErasureAwaited); id == lastSource {
+		if t.UnregisterSegment(id, record, isPurged, isErasureAwaited); id == lastSource {
 			t.removeReferences(due.Bucket, lastSource, references)
 		}
 	}

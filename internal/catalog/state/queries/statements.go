@@ -75,6 +75,8 @@ func (v *View) classifyUnregistered(cluster *schema.ClusterRecord, share catalog
 		return catalog.ShareDead
 	case isOpen || slices.ContainsFunc(cluster.ProtectedEpochs, hasEpoch) || v.NeedsLockSurvey(&cluster.Map):
 		return catalog.ShareUnknown
+	case cluster.Map.HasFormat6() && cluster.Map.ProtectsEpoch(share.UploadEpoch):
+		return catalog.ShareUnknown
 	case slices.ContainsFunc(cluster.ReleasedEpochs, hasEpoch):
 		return catalog.ShareDead
 	default:
