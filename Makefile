@@ -186,8 +186,8 @@ audit:
 .PHONY: previous-release earlier-releases upgrade
 
 # bin/tools/coset-COMMIT is built from the repository's history.
-PREVIOUS_RELEASE := bin/tools/coset-790e806
-EARLIER_RELEASES := bin/tools/coset-0d2f5db bin/tools/coset-dafce1d bin/tools/coset-dea6961 $(PREVIOUS_RELEASE)
+PREVIOUS_RELEASE := bin/tools/coset-d35bf9cf
+EARLIER_RELEASES := bin/tools/coset-0d2f5db bin/tools/coset-dafce1d bin/tools/coset-dea6961 bin/tools/coset-790e806 $(PREVIOUS_RELEASE)
 $(EARLIER_RELEASES): bin/tools/coset-%:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset

@@ -65,11 +65,8 @@ func (c *Client) GetLifecycle(ctx context.Context, name string) (Lifecycle, erro
 }
 
 // UpdateExpiryRules replaces the bucket's rules by what update makes of them, and returns those. It calls update again after a concurrent
-// change, so none is lost. It needs the bucket's admin grant, and catalog format 5.
+// change, so none is lost. It needs the bucket's admin grant.
 func (c *Client) UpdateExpiryRules(ctx context.Context, name string, update func([]ExpiryRule) ([]ExpiryRule, error)) (rules []ExpiryRule, err error) {
-	if err := c.requireFormat5(ctx, "an expiry rule"); err != nil {
-		return nil, err
-	}
 	err = c.retryOnConflict(ctx, "the expiry rules", func() (hasConflict bool, err error) {
 		stored, err := c.GetLifecycle(ctx, name)
 		if err != nil {
@@ -110,11 +107,6 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 	}
 	if request.KeepsExpiryRules = settings.ExpiryRules == nil; !request.KeepsExpiryRules {
 		request.ExpiryRules = new(convertSlice(*settings.ExpiryRules, ExpiryRule.toCatalog))
-	}
-	if request.SetsExpiryRules() {
-		if err := c.requireFormat5(ctx, "an expiry rule"); err != nil {
-			return err
-		}
 	}
 	if settings.CORS != nil {
 		rules := convertSlice(*settings.CORS, func(rule CORSRule) catalog.CORSRule { return catalog.CORSRule(rule) })

@@ -70,9 +70,6 @@ func (c *Client) readChanges(ctx context.Context, bucket, prefix string, after C
 		request.After = new(changelog.Cursor)
 		*request.After, err = changelog.ParseCursor(string(after))
 	}
-	if err == nil {
-		err = c.requireFormat5(ctx, "the change log")
-	}
 	var page *changelog.Page
 	if err == nil && shouldWait && after != "" {
 		page = c.cluster.Catalog.AwaitChanges(ctx, request)

@@ -44,7 +44,7 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 	if source.isMetadataOnly || options.Move && from.Bucket == bucket && from.Key == key {
 		return ObjectInfo{}, errcode.New(errcode.Invalid, "the source of a copy must not be opened with MetadataOnly, and that of a move must have another name")
 	}
-	err := c.checkTags(ctx, options.Tags)
+	err := options.Tags.Validate()
 	if options.Tags == nil {
 		options.Tags, err = source.ReadTags(ctx)
 	}
@@ -92,11 +92,6 @@ func (c *Client) shareSegments(ctx context.Context, source *Object, bucket, key 
 	// Only a signed head says which segments belong to the source.
 	if bucket != source.info.Bucket || !source.record.Head.Descriptor.IsSigned || catalog.RequireCopier(c.cluster.Credentials.GetSelf(), bucket) != nil {
 		return ObjectInfo{}, ErrNotShareable
-	}
-	if err := c.requireFormat5(ctx, "a copy"); errors.Is(err, ErrPrecondition) {
-		return ObjectInfo{}, ErrNotShareable
-	} else if err != nil {
-		return ObjectInfo{}, err
 	}
 	pieces, err := source.version.ListPiecesForCopy(ctx)
 	if err != nil {

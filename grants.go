@@ -58,9 +58,6 @@ func (c *Client) getOwner() *owner.Owner {
 // CreateGrant signs and stores a grant. It needs the bucket's admin grant. For GrantRead it first reads one row of each segment
 // below the prefix that release 0.4.0 has written.
 func (c *Client) CreateGrant(ctx context.Context, given Grant) (GrantID, error) {
-	if err := c.requireFormat5(ctx, "a prefix grant"); err != nil {
-		return GrantID{}, err
-	}
 	unsigned := grant.Grant{Bucket: given.Bucket, Prefix: given.Prefix, Recipient: given.Recipient, Actions: given.Actions, ExpiresAt: given.ExpiresAt.Unix()}
 	unsigned.TrustsLimitedKeys = given.TrustsLimitedKeys
 	if err := catalog.ValidateGrant(&unsigned); err != nil {
@@ -88,16 +85,14 @@ func (c *Client) CreateGrant(ctx context.Context, given Grant) (GrantID, error) 
 // RevokeGrant returns nil once the grant works nowhere, also on open connections, and no restore of the catalog can bring it back.
 // It needs the bucket's admin grant, and may be repeated.
 func (c *Client) RevokeGrant(ctx context.Context, bucket string, id GrantID) error {
-	if err := c.requireFormat5(ctx, "a prefix grant"); err != nil {
-		return err
-	}
 	return c.getOwner().RevokeGrant(ctx, bucket, id)
 }
 
 // ListGrants yields the grants of bucket in order of ID, until a day after their expiry. Any lab but an administrator gets only its own.
 func (c *Client) ListGrants(ctx context.Context, bucket string) iter.Seq2[GrantInfo, error] {
 	return func(yield func(GrantInfo, error) bool) {
-		err, request := c.requireFormat5(ctx, "a prefix grant"), catalog.ListGrantsRequest{Bucket: bucket}
+		var err error
+		request := catalog.ListGrantsRequest{Bucket: bucket}
 		for page := (&catalog.Page[catalog.GrantRecord]{IsTruncated: true}); err == nil && page.IsTruncated; request.StartAfter = page.NextStartAfter {
 			if page, err = callCatalog(ctx, c, c.cluster.Catalog.ListGrants, request); err != nil {
 				break
@@ -130,12 +125,8 @@ func (c *Client) findWriteScope(ctx context.Context, bucket, key string) (segmen
 	if c.cluster.Credentials.GetSelf().CanWrite(bucket) {
 		return segment.Scope{}, nil
 	}
-	evidence, grantErr := callCatalog(ctx, c, func(ctx context.Context, request catalog.EvidenceRequest) (*grant.Evidence, error) {
-		if err := c.cluster.Catalog.RequireFormat5(ctx, "a prefix grant"); err != nil {
-			return nil, err
-		}
-		return c.cluster.Catalog.GetEvidence(ctx, request)
-	}, catalog.EvidenceRequest{Recipient: c.cluster.Credentials.GetSelf().Name, Bucket: bucket, Key: key})
+	evidence, grantErr := callCatalog(ctx, c, c.cluster.Catalog.GetEvidence,
+		catalog.EvidenceRequest{Recipient: c.cluster.Credentials.GetSelf().Name, Bucket: bucket, Key: key})
 	if grantErr == nil {
 		return segment.ComputeScope(evidence.Signed.Grant.Prefix), nil
 	} else if code := errcode.GetCode(grantErr); code != errcode.Permission && code != errcode.Precondition {

@@ -16,8 +16,5 @@ func (c *Client) WithPerson(ctx context.Context, person string) (context.Context
 	if person == "" || len(person) > MaxPersonLength {
 		return nil, errcode.New(errcode.Invalid, "person has %d bytes; expected 1 to %d", len(person), MaxPersonLength)
 	}
-	if err := c.requireFormat5(ctx, "a person's name in the audit log"); err != nil {
-		return nil, err
-	}
 	return catalog.WithPerson(ctx, person), nil
 }

@@ -15,9 +15,6 @@ type Position = catalog.Position
 // before the call, and every change up to it is visible to a later lookup.
 func (c *Client) GetPosition(ctx context.Context, instant time.Time) (Position, error) {
 	return callCatalog(ctx, c, func(ctx context.Context, instant time.Time) (Position, error) {
-		if err := c.cluster.Catalog.RequireFormat5(ctx, "a catalog position"); err != nil {
-			return 0, err
-		}
 		timeline, err := c.cluster.Catalog.GetTimeline(ctx)
 		switch {
 		case err != nil:
@@ -33,24 +30,9 @@ func (c *Client) GetPosition(ctx context.Context, instant time.Time) (Position, 
 // GetClusterID returns the ID of the cluster to which the client's positions belong.
 func (c *Client) GetClusterID() string { return c.cluster.Credentials.GetConfig().ClusterID }
 
-// RequireKeyHistory returns nil if every later lookup reports the history of its key in ObjectInfo, and ErrPrecondition before catalog format 5.
-func (c *Client) RequireKeyHistory(ctx context.Context) error {
-	return c.requireFormat5(ctx, "a range that does not name its version")
-}
-
-func (c *Client) requireFormat5(ctx context.Context, feature string) error {
-	if c.cluster.Catalog.GetCachedMap().HasFormat5() {
-		return nil
-	}
-	return runCatalog(ctx, c, c.cluster.Catalog.RequireFormat5, feature)
-}
-
 // WithChangeLimits returns a context for the execution of another program's request, which may have been delayed. Under it, a put,
 // completion or delete fails with ErrLate if its key has changed since unchangedSince, or has been purged since unpurgedSince.
 // So does the creation, deletion or configuration of a bucket after another. The caller must cancel ctx at the end of the request.
 func (c *Client) WithChangeLimits(ctx context.Context, unchangedSince, unpurgedSince time.Time) (context.Context, error) {
-	if err := c.requireFormat5(ctx, "the check for late requests"); err != nil {
-		return nil, err
-	}
 	return c.cluster.Catalog.WithChangeLimits(ctx, unchangedSince, unpurgedSince), nil
 }

@@ -210,10 +210,6 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 // ListFormerKeys returns those of the keys that Purge would cover which were renamed, or deleted or overwritten after a copy, and whose bytes
 // another version still has. It needs the grants of Purge, and changes nothing.
 func (c *Client) ListFormerKeys(ctx context.Context, bucket, key string, options PurgeOptions) ([]string, error) {
-	clusterMap, err := c.refreshMap(ctx)
-	if err != nil || !clusterMap.HasFormat5() {
-		return nil, err
-	}
 	keys := map[string]bool{}
 	for _, selection := range options.listSelections(bucket, key) {
 		for _, kind := range []catalog.FormerKeyKind{catalog.RetainedFormerKeys, catalog.EndedFormerKeys} {

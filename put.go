@@ -20,7 +20,7 @@ import (
 // The length need not be known, and memory does not grow with it. Data is kept in memory until the cluster has it, so a
 // stream survives what a file does.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
-	if err := c.checkTags(ctx, options.Tags); err != nil {
+	if err := options.Tags.Validate(); err != nil {
 		return ObjectInfo{}, err
 	}
 	var summary *catalog.VersionSummary

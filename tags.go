@@ -145,9 +145,6 @@ func (c *Client) UpdateTags(ctx context.Context, bucket, key string, id VersionI
 func (c *Client) changeTags(
 	ctx context.Context, request catalog.SetTagsRequest, id VersionID, prepare func(*catalog.SetTagsRequest) (*catalog.Version, Tags, error),
 ) (ObjectInfo, error) {
-	if err := c.requireFormat5(ctx, "a tag"); err != nil {
-		return ObjectInfo{}, err
-	}
 	request.MayBeKept = id != VersionID{} && c.cluster.Credentials.GetSelf().CanWrite(request.Bucket)
 	var record *catalog.Version
 	err := c.retryOnConflict(ctx, "the tags", func() (hasConflict bool, err error) {
@@ -200,14 +197,6 @@ func (c *Client) writeTags(ctx context.Context, request writeRequest, tags Tags)
 	return c.writeSegment(ctx, request, transfer.Trailer{Metadata: tags})
 }
 
-// checkTags refuses before a write what its commit would refuse.
-func (c *Client) checkTags(ctx context.Context, tags Tags) error {
-	if err := tags.Validate(); err != nil || len(tags) == 0 {
-		return err
-	}
-	return c.requireFormat5(ctx, "a tag")
-}
-
 var errHeadRefused = errcode.New(errcode.Precondition, "the head of the tags was refused")
 
 // commitWithTags seals tags for the version of head, which is written for key, and calls commit with that segment, or with nil for no tags.
@@ -242,7 +231,7 @@ func (c *Client) CreateTaggedUpload(ctx context.Context, bucket, key string, met
 		entries[uploadTagPrefix+name] = value
 	}
 	metadata, err := mergeMetadata(metadata, entries)
-	if err = cmp.Or(c.checkTags(ctx, tags), err); err != nil {
+	if err = cmp.Or(tags.Validate(), err); err != nil {
 		return Upload{}, err
 	}
 	return c.CreateUpload(ctx, bucket, key, metadata)

@@ -9,7 +9,7 @@ import (
 )
 
 // CallID is drawn by a client for each query, so that the audit log has one record of it however many voters answer. It follows the
-// lineage, if there is one, in the body of a request. A voter of release 0.4.0 ignores a body that has no lineage.
+// lineage, if there is one, in the body of a request.
 type CallID [12]byte
 
 type callIDKey struct{}

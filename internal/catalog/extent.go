@@ -150,7 +150,7 @@ func NewUpgradeClientError(subject string) error {
 	return errcode.New(errcode.Invalid, "%s is stored in extents, which release 0.4.0 cannot read; upgrade this client or gateway", subject)
 }
 
-// UsesExtents reports whether the mutation needs format 5 for its extents. Voters of release 0.4.0 would ignore a manifest.
+// UsesExtents reports whether the mutation concerns an extent or a manifest.
 func (m *Mutation) UsesExtents() bool {
 	return m.ExtendUpload != nil || m.RenewStream != nil || m.Commit != nil && m.Commit.Manifest != nil ||
 		m.CompleteUpload != nil && m.CompleteUpload.Manifest != nil

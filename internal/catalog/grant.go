@@ -178,20 +178,6 @@ func (m *Mutation) MayUseGrant() bool {
 	return m.ExtendRetention != nil || m.Abandon != nil || m.ListGrantableKeys() != nil
 }
 
-// NeedsGrantFormat reports whether the mutation has something of prefix grants that a voter of release 0.4.0 cannot decode.
-func (m *Mutation) NeedsGrantFormat() bool {
-	hasScope := m.ExtendRetention != nil && m.ExtendRetention.Head.Descriptor.IsFromFormat5()
-	for _, written := range m.ListWrittenSegments() {
-		hasScope = hasScope || written.Record.Descriptor.IsFromFormat5()
-	}
-	if m.Abandon != nil {
-		for _, descriptor := range m.Abandon.Descriptors {
-			hasScope = hasScope || descriptor.IsFromFormat5()
-		}
-	}
-	return hasScope || m.CreateGrant != nil || m.RevokeGrant != nil || m.AddNames != nil
-}
-
 // checkScopes returns errcode.ErrInvalid if readers would refuse a segment of the mutation.
 func (m *Mutation) checkScopes() error {
 	for _, written := range m.ListWrittenSegments() {

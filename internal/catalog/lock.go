@@ -51,7 +51,7 @@ func (m *Mutation) validateWrittenLock() error {
 	return lock.Validate()
 }
 
-// SetsLocks reports whether the mutation asks for a lock, or for a bucket's settings of locks. It then needs format 5 and the admin grant.
+// SetsLocks reports whether the mutation asks for a lock, or for a bucket's settings of locks. It then needs the admin grant.
 func (m *Mutation) SetsLocks() bool {
 	return m.SetLock != nil || m.getWrittenLock() != objectlock.Lock{} ||
 		m.CreateBucket != nil && m.CreateBucket.HasLocks || m.ConfigureBucket != nil && m.ConfigureBucket.DefaultRetention != nil

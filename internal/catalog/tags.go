@@ -37,9 +37,6 @@ func (m *Mutation) GetAttachedTags() *WrittenSegment {
 	}
 }
 
-// UsesTags reports whether the mutation needs format 5 for its tags.
-func (m *Mutation) UsesTags() bool { return m.SetTags != nil || m.GetAttachedTags() != nil }
-
 // validateTags returns errcode.ErrInvalid unless the mutation's tags, if it has any, can belong to its version.
 func (m *Mutation) validateTags(config *topology.Config) error {
 	var version Tag

@@ -228,7 +228,7 @@ func (n *node) getLeaseAge() (age *time.Duration) {
 // that the record is still current. It returns nil if no change is due, or the servers are not ready for it.
 func (h *Host) PlanArbiterChange(ctx context.Context, clusterMap *topology.Map) *topology.Arbiters {
 	n, err := h.getNode()
-	if err != nil || !clusterMap.HasFormat5() {
+	if err != nil || clusterMap == nil {
 		return nil
 	}
 	var target []topology.GroupID

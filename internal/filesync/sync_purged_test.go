@@ -11,7 +11,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/cli/clitest"
-	"github.com/tinmoor/coset/internal/clustertest"
 )
 
 func TestRecreatedBucketRemembersPurges(t *testing.T) {
@@ -110,21 +109,5 @@ func TestPurgeInAbsentBucketCoversNewBucket(t *testing.T) {
 		clitest.PutText(t, "ACGT", "cohort/run/p18")
 		_, stderr := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "cohort/run")
 		require.NotContains(t, stderr, "p18")
-	})
-}
-
-func TestPrefixPurgeBeforeFormat5CoversOnlyKnownKeys(t *testing.T) {
-	clitest.RunOnClusterWith(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
-		t.Chdir(t.TempDir())
-		clitest.WriteFile(t, "run/p17/stored", "ACGT", time.Unix(1, 0))
-		clitest.RunSuccessfully(t, "sync", "./run", "genomes/run")
-		clitest.RunSuccessfully(t, "rm", "-r", "--purge", "genomes/run/p17")
-		clitest.WriteFile(t, "run/p17/new", "ACGT", time.Unix(1, 0))
-		limit := time.Now().Format(time.RFC3339Nano)
-		stdout, _ := clitest.RunWithInput(t, base.ExitFailure, "", "sync", "--ignore-purges-until", limit, "./run", "genomes/run")
-		require.Equal(t, "upload genomes/run/p17/new\n", stdout)
-		cluster.EndUpgrade()
-		clitest.RunWithInput(t, base.ExitFailure, "", "sync", "./run", "genomes/run")
-		clitest.RunSuccessfully(t, "sync", "--ignore-purges-until", limit, "./run", "genomes/run")
 	})
 }

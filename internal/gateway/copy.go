@@ -66,7 +66,7 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 			return nil, err
 		}
 	}
-	read, err := g.startRead(r, bucket, isPartial, version, r.Header.Get("X-Amz-Copy-Source-If-Match"))
+	read, err := g.startRead(r, bucket, version, r.Header.Get("X-Amz-Copy-Source-If-Match"))
 	if err != nil {
 		return nil, err
 	}

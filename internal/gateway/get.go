@@ -36,7 +36,7 @@ func (g *Gateway) getObject(r *request) error {
 	var read *readpin.Read
 	if r.Method == http.MethodGet {
 		var err error
-		if read, err = g.startRead(r, r.bucket, r.asksForRange(), r.version, r.Header.Get("If-Match"), r.Header.Get("If-Range")); err != nil {
+		if read, err = g.startRead(r, r.bucket, r.version, r.Header.Get("If-Match"), r.Header.Get("If-Range")); err != nil {
 			return err
 		}
 	}

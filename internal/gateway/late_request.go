@@ -1,12 +1,9 @@
 package gateway
 
 import (
-	"errors"
 	"net/http"
 
-	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/gateway/laterequest"
-	"github.com/tinmoor/coset/internal/gateway/s3error"
 )
 
 // limitChanges makes the catalog refuse r if its key or bucket changes first. The requests for an upload's parts replace no version.
@@ -17,9 +14,7 @@ func (g *Gateway) limitChanges(r *request) error {
 	signedAt, isPresigned := r.verified.GetSigningTime()
 	unchangedSince, unpurgedSince := laterequest.GetLimitTimes(r.startedAt, signedAt, isPresigned)
 	ctx, err := g.client.WithChangeLimits(r.Context(), unchangedSince, unpurgedSince)
-	if errors.Is(err, coset.ErrPrecondition) {
-		return s3error.ServiceUnavailable.Errorf("This gateway cannot write yet: %v. Until then, use one of release 0.4.0.", err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	r.Request = r.WithContext(ctx)

@@ -175,15 +175,10 @@ func TestWriteOnlyGatewayRefusesLateRequestsAcrossLeaderChanges(t *testing.T) {
 	})
 }
 
-func TestGatewayWritesOnlyAfterTheUpgradeHasEnded(t *testing.T) {
+func TestGatewayWritesBeforeTheUpgradeHasEnded(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
 		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
-			require.Contains(t, f.requireStatus(http.StatusServiceUnavailable, "PUT", "key", nil).GetElement("Message"), "end-upgrade")
-			sendPut := f.signRequest("PUT", "key", nil)
-			time.Sleep(2 * time.Second)
-			cluster.EndUpgrade()
-			require.Equal(t, http.StatusServiceUnavailable, sendPut(false), "the catalog has no record of a change before the upgrade")
 			f.putObject("key", nil)
 			position, err := f.client.GetPosition(t.Context(), time.Time{})
 			require.NoError(t, err)

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/gateway/auth"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 	"github.com/tinmoor/coset/internal/gateway/readpin"
@@ -330,7 +329,7 @@ func TestPresignedURLFromClockThatIsAhead(t *testing.T) {
 		startRead := func(pin readpin.Pin, clockOffset time.Duration) (time.Duration, error) {
 			startedAt := time.Now()
 			pin.PresignedAt = startedAt.Add(clockOffset)
-			_, err := checker.StartRead(f.Context(), f.bucket, pin, false)
+			_, err := checker.StartRead(f.Context(), f.bucket, pin)
 			return time.Since(startedAt), err
 		}
 		delay, err := startRead(readpin.Pin{}, 5*time.Second)
@@ -345,24 +344,5 @@ func TestPresignedURLFromClockThatIsAhead(t *testing.T) {
 		require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{HasUnpinnedRanges: new(true)}))
 		_, err = startRead(readpin.Pin{}, time.Minute)
 		require.NoError(f, err)
-	})
-}
-
-func TestRangesDuringUpgrade(t *testing.T) {
-	t.Parallel()
-	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
-		runWithGateway(t, cluster, openClient(t, cluster, time.Minute), func(f *fixture) {
-			require.NoError(f, putWithLibrary(f, "key", "aaaa"))
-			session := f.newSession()
-			etag := session.requireContents("key", []byte("aaaa")).Header.Get("ETag")
-			session.requireRange("key", "0-1", "aa", "If-Match", etag)
-			require.Contains(f, session.requireError("PreconditionFailed", "GET", "key", nil, "Range", "bytes=0-1").GetElement("Message"), "upgrade")
-			require.ErrorIs(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{HasUnpinnedRanges: new(true)}), coset.ErrPrecondition)
-
-			cluster.EndUpgrade()
-			session.requireRange("key", "0-1", "aa")
-			require.NoError(f, putWithLibrary(f, "key", "bbbb"))
-			session.requireRange("key", "2-3", refused)
-		})
 	})
 }

@@ -76,7 +76,7 @@ func (r *request) addKeyHistory(conditions *coset.Conditions, copiedVersion cose
 }
 
 // startRead precedes the lookup of a read in bucket. selectedVersion and etags are the request's version ID and validators.
-func (g *Gateway) startRead(r *request, bucket string, mayBePartial bool, selectedVersion coset.VersionID, etags ...string) (*readpin.Read, error) {
+func (g *Gateway) startRead(r *request, bucket string, selectedVersion coset.VersionID, etags ...string) (*readpin.Read, error) {
 	pin := readpin.Pin{
 		HasVersionID: selectedVersion != coset.VersionID{} && selectedVersion != coset.NullVersion,
 		Region:       r.verified.GetRegion(), Session: r.session, PresignedAt: r.verified.GetPresignTime(),
@@ -84,7 +84,7 @@ func (g *Gateway) startRead(r *request, bucket string, mayBePartial bool, select
 	for _, etag := range etags {
 		pin.Validators = append(pin.Validators, s3id.ParseETag[coset.VersionID](etag))
 	}
-	return g.readChecker.StartRead(r.Context(), bucket, pin, mayBePartial)
+	return g.readChecker.StartRead(r.Context(), bucket, pin)
 }
 
 // offerVersionRegion returns the error that names the current version as a signing region, if the request's region asks for it.

@@ -7,7 +7,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
-	"maps"
 	"regexp"
 	"slices"
 	"time"
@@ -103,12 +102,6 @@ func (p *Peer) CanList(bucket string) bool { return p.hasPermission(bucket, List
 
 // CanAudit reports whether the peer may read the whole audit log, and the state of the cluster.
 func (p *Peer) CanAudit() bool { return p.hasPermission(AllBuckets, Audit) }
-
-// HasNarrowPermission reports whether the certificate lists List or Audit, with which release 0.4.0 cannot parse it.
-func (p *Peer) HasNarrowPermission() bool {
-	listed := p.GetGrantsAt(time.Time{}).Union(p.PreviousGrants)
-	return slices.ContainsFunc(slices.Collect(maps.Values(listed)), func(permissions Permission) bool { return permissions&(List|Audit) != 0 })
-}
 
 // CanWrite reports whether the peer may write and delete objects in the bucket.
 func (p *Peer) CanWrite(bucket string) bool { return p.hasPermission(bucket, Write) }

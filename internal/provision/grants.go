@@ -85,8 +85,6 @@ func (i *Issuer) checkTimedGrants(lab *identity.Peer, gained, renewed identity.G
 		return errcode.New(errcode.Invalid, "--lifetime limits the grants that %s gains, and it gains none; name them with --add", lab.Name)
 	case gained[identity.AllBuckets]&identity.Admin != 0:
 		return errcode.New(errcode.Invalid, "*:admin cannot be added for a limited time; enrol another client with that grant and --lifetime")
-	case !i.config.HasCatalogFormat5():
-		return errcode.New(errcode.Precondition, "a grant with --lifetime needs catalog format 5; end the upgrade first, or enrol another client with --lifetime")
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ func (i *Issuer) SetLineage(file *LineageFile) error {
 	return nil
 }
 
-// EndUpgrade raises the catalog format, so that no server of release 0.4.0 can run once the configuration is applied.
+// EndUpgrade raises the catalog format, so that no server of release 0.5.0 can run once the configuration is applied.
 func (i *Issuer) EndUpgrade() error {
 	if i.config.CatalogFormat < topology.PreviousCatalogFormat {
 		return topology.NewLegacyFormatError("the configuration of this CA")

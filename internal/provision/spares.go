@@ -26,8 +26,6 @@ func (i *Issuer) AddSpares(entries []ServerEntry) error {
 	for _, entry := range entries {
 		group, subject := i.config.FindGroup(entry.ID.Group), new(identity.NewServerPeer(entry.ID, 0)).GetSubject()
 		switch {
-		case !i.config.HasCatalogFormat5():
-			return errcode.New(errcode.Precondition, "a spare needs catalog format 5; end the upgrade first, with 'coset cluster end-upgrade'")
 		case !entry.ID.IsSpare():
 			return errcode.New(errcode.Config, "the inventory has server %s; list only spares, whose slots are x0, x1 and so on", entry.ID)
 		case group == nil || group.Zone != entry.Zone:

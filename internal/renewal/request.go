@@ -30,9 +30,6 @@ func RenewAll(ctx context.Context, client *catalogclient.Client, request keyrene
 	defer cancel()
 	before, err := client.RefreshMap(requestContext)
 	if err == nil {
-		err = before.RequireFormat5("the renewal of shares")
-	}
-	if err == nil {
 		err = client.RequestRenewal(requestContext, request)
 	}
 	for dueCount, deadline := int64(-1), time.Now().Add(timeout); err == nil; err = wait.Sleep(ctx, progressPollInterval) {

@@ -45,8 +45,6 @@ type RoleOptions struct {
 // GetJobBytes returns the bytes per share index at which a job is efficient. With few lanes it needs too much memory; see GetReservedBytes.
 func GetJobBytes(config *topology.Config, plan *Plan) int {
 	switch {
-	case !config.HasCatalogFormat5():
-		return legacyJobBytes
 	case len(plan.Targets) == 0:
 		return checkSizeFactor * efficientJobBytes
 	case plan.IsLocal():
@@ -179,8 +177,7 @@ func (r *roleAssigner) listOutsideDealers() []topology.ServerID {
 			candidates = append(candidates, servers)
 		}
 	}
-	// Before the upgrade has ended, another group may run the previous release.
-	if r.countHalvings() > 0 || suspectCount > 1 || !r.config.HasCatalogFormat5() {
+	if r.countHalvings() > 0 || suspectCount > 1 {
 		return nil
 	}
 	return interleave(candidates)

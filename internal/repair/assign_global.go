@@ -38,9 +38,6 @@ func (r *roleAssigner) assignGlobalRoles() bool {
 		plan.Dealers = slices.Concat(best.dealers, best.collectors)
 	default:
 		plan.Dealers, plan.Processors, plan.Collectors = best.dealers, best.processors, best.collectors
-		if !r.config.HasCatalogFormat5() {
-			plan.convertToLegacy(r.Rotation)
-		}
 	}
 	return true
 }

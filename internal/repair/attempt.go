@@ -173,7 +173,7 @@ func (a *attempt) listRoles() []role {
 	hasRole := func(servers []topology.ServerID) bool { return slices.Contains(servers, a.self) }
 	return []role{
 		{hasRole(plan.Dealers) || hasRole(plan.maskDealers), a.dealDataWords}, {hasRole(plan.keyDealers), a.dealKeyWords}, {hasRole(plan.Relays), a.relayKeySums},
-		{a.isHolder, a.contributeShares}, {a.isProcessor && !plan.isLegacy, a.processLane}, {a.isProcessor && plan.isLegacy, a.processAllLanes},
+		{a.isHolder, a.contributeShares}, {a.isProcessor, a.processLane},
 		{hasRole(plan.Collectors), a.collectLane}, {a.isTarget, a.unblindShares}, {a.isChecked(), a.fixMasks},
 	}
 }

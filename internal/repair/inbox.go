@@ -31,17 +31,13 @@ type mailboxList struct {
 	messageBytes int
 	// firstExtraBytes lengthens the first sender's message.
 	firstExtraBytes int
-	// countPerSender, if it is not 0, is the number of each sender's messages.
-	countPerSender int
 	// isSummed makes the inbox add each fragment to one sum as it arrives, and keep only that sum.
 	isSummed bool
 }
 
-func (l *mailboxList) getMessageCount() int { return len(l.senders) * max(1, l.countPerSender) }
-
 // getCapacityBytes counts every mailbox also for a sum, because the transport may be receiving all messages at once.
 func (l *mailboxList) getCapacityBytes() int {
-	return l.getMessageCount()*l.messageBytes + l.firstExtraBytes
+	return len(l.senders)*l.messageBytes + l.firstExtraBytes
 }
 
 // getSymbolBytes returns the length of the message at position, without a mask.
@@ -74,11 +70,9 @@ func newInbox(list mailboxList) *inbox {
 		close(b.complete)
 		return b
 	}
-	b.incomplete, b.bodies = make(map[mailboxKey]mailbox, list.getMessageCount()), make([]*buffer.Buffer, list.getMessageCount())
+	b.incomplete, b.bodies = make(map[mailboxKey]mailbox, len(list.senders)), make([]*buffer.Buffer, len(list.senders))
 	for _, sender := range list.senders {
-		for position := range max(1, list.countPerSender) {
-			b.incomplete[mailboxKey{sender, position}] = mailbox{position: len(b.incomplete)}
-		}
+		b.incomplete[mailboxKey{sender: sender}] = mailbox{position: len(b.incomplete)}
 	}
 	if list.isSummed {
 		b.bodies = b.bodies[:1]

@@ -106,30 +106,22 @@ func TestDefaultCodeRebuildsServerAndGroup(t *testing.T) {
 
 func TestGlobalJobRebuildsShares(t *testing.T) {
 	t.Parallel()
-	for _, form := range []string{"lanes", "legacy", "legacy forwarded"} {
-		t.Run(form, func(t *testing.T) {
-			clustertest.RunBubble(t, func(t *testing.T) {
-				config := repairtest.NewSmallConfig(20)
-				if form != "lanes" {
-					config.CatalogFormat = 4
-				}
-				fleet := repairtest.NewFleet(t, config, repairtest.Options{})
-				for _, dimension := range config.ListDimensions() {
-					t.Log("dimension", dimension)
-					plan := reduceDimension(config, newGlobalPlan(config), dimension)
-					plan.IsForwarded = form == "legacy forwarded"
-					require.Equal(t, form == "lanes", len(plan.Collectors) > 0)
-					var segments []*repairtest.Segment
-					for _, length := range []int{segment.KeyBlockSize + 16, segment.KeyBlockSize + segment.BlockSize, shareLength} {
-						segments = append(segments, fleet.WriteSegment(dimension, length, plan.Helpers))
-					}
-					require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, segments...)))
-					require.NoError(t, fleet.CheckShares(plan.Targets, segments...))
-					fleet.WaitUntilIdle()
-				}
-			})
-		})
-	}
+	clustertest.RunBubble(t, func(t *testing.T) {
+		config := repairtest.NewSmallConfig(20)
+		fleet := repairtest.NewFleet(t, config, repairtest.Options{})
+		for _, dimension := range config.ListDimensions() {
+			t.Log("dimension", dimension)
+			plan := reduceDimension(config, newGlobalPlan(config), dimension)
+			require.NotEmpty(t, plan.Collectors)
+			var segments []*repairtest.Segment
+			for _, length := range []int{segment.KeyBlockSize + 16, segment.KeyBlockSize + segment.BlockSize, shareLength} {
+				segments = append(segments, fleet.WriteSegment(dimension, length, plan.Helpers))
+			}
+			require.NoError(t, runJob(t, fleet, newWholeShareJob(plan, segments...)))
+			require.NoError(t, fleet.CheckShares(plan.Targets, segments...))
+			fleet.WaitUntilIdle()
+		}
+	})
 }
 
 // The collector may compute the last target's symbols as a parity only for a whole zone.

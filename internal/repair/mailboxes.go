@@ -24,10 +24,6 @@ func (p *validPlan) listMailboxes(server topology.ServerID, itemCount int) (mail
 	if slices.Contains(p.verifiers, server) {
 		mailboxes[KindProjection] = mailboxList{senders: p.holders, messageBytes: getProjectionMessageBytes(itemCount)}
 	}
-	if p.isLegacy {
-		p.setLegacyMailboxes(server, &mailboxes)
-		return mailboxes
-	}
 	if lane := p.getProcessorLane(server); lane >= 0 {
 		// The shares of a whole group add up to zero.
 		isSummed := p.isLocal && len(p.members) == p.config.Shape.GroupSize

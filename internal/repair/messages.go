@@ -39,7 +39,7 @@ type Delivery struct {
 	Job  JobID
 	Run  RunID
 	Kind Kind
-	// Position is, for a sum that Plan.IsForwarded passes on, its target's position in ascending order of share index.
+	// Position is part of the encoding of the header, and must be 0.
 	Position int
 	// A message may be sent in consecutive fragments. Offset is the position of this body in it, and
 	// RemainingBytes the length of the fragments that follow.

@@ -67,7 +67,7 @@ type Plan struct {
 	Dealers []topology.ServerID
 	// Relays are results of GetRelay. Each deals and receives the pads and masks for key blocks in place of the members of its index.
 	Relays []topology.ServerID `cbor:",omitempty"`
-	// IsForwarded, which only release 0.4.0 sets, makes each processing node pass its sums to the next one.
+	// IsForwarded, which is part of the encoding of a plan, must be false.
 	IsForwarded bool
 
 	// NewJob sets the fields below.

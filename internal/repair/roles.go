@@ -38,9 +38,6 @@ func (a *attempt) contributeShares(ctx context.Context) error {
 		return err
 	}
 	messages := plan.splitMessages(blinded)
-	if plan.isLegacy {
-		messages = [][]byte{blinded[:a.getJobBytes()]}
-	}
 	return a.sendSymbols(ctx, KindBlindedShare, listGroupMembers(plan.Processors, a.self.Group), messages)
 }
 
@@ -61,9 +58,6 @@ func (a *attempt) addPads(ctx context.Context, output, keys []byte, lanes [][]by
 		gf64.Add(output[:len(keys)], keySum[0])
 	}
 	if a.plan.DataBytes > 0 {
-		if a.plan.isLegacy {
-			lanes, dealtWords = addLanesToFirstWords(lanes, dealtWords)
-		}
 		extractor := mrlrc.NewExtractor(len(lanes)+len(dealtWords), len(dealtWords))
 		a.inboxes[KindDataPad].applyAndErase(extractor, a.plan.splitLanes(output), slices.Concat(lanes, dealtWords))
 	}
@@ -148,11 +142,6 @@ func (a *attempt) unblindShares(ctx context.Context) error {
 	defer a.inboxes[KindAggregate].erase()
 	padded, keys := a.allocateRanges(), lanes[0][:a.plan.KeyBytes]
 	defer clear(padded[a.getJobBytes():])
-	if a.plan.isLegacy {
-		copy(padded, lanes[0])
-		lanes = a.plan.splitLanes(padded)
-	} else {
-		lanes[0] = lanes[0][len(keys):]
-	}
+	lanes[0] = lanes[0][len(keys):]
 	return a.addPads(ctx, padded, keys, lanes)
 }

@@ -59,7 +59,7 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 	if receiver == a.self {
 		return a.receiveMessage(a.self, &delivery, cloneToBuffer(body))
 	}
-	hasOtherSenders := delivery.Kind == KindBlindedShare && (a.plan.laneCount == 1 || a.plan.isLegacy)
+	hasOtherSenders := delivery.Kind == KindBlindedShare && a.plan.laneCount == 1
 	err := a.pacer.sendFragments(ctx, receiver, body, hasOtherSenders, func(offset int, fragment []byte) transport.Message {
 		delivery.Offset, delivery.RemainingBytes = offset, len(body)-offset-len(fragment)
 		return DeliverEndpoint.NewMessage(&delivery, fragment)

@@ -21,8 +21,6 @@ type validPlan struct {
 	helpers, targets, receivers []topology.ServerID
 	// isLocal means that the members are in one group, which cannot check them. All other jobs end in a check.
 	isLocal bool
-	// isLegacy marks a plan in the form of the previous release; see legacy.go.
-	isLegacy bool
 	// laneLayout is zero in a plan without targets.
 	laneLayout
 
@@ -83,8 +81,6 @@ func (p *validPlan) resolveRoles() error {
 	case len(p.Targets) == 0 && len(p.Processors)+len(p.Collectors) > 0:
 		err = newPlanError("%d processing nodes and %d collectors; expected at least one target for them", len(p.Processors), len(p.Collectors))
 	case len(p.Targets) == 0:
-	case !p.isLocal && len(p.Collectors) == 0:
-		err = p.resolveLegacyPlan()
 	default:
 		err = p.resolveLanes()
 	}

@@ -117,6 +117,9 @@ func (s *Server) openEnvironment() (err error) {
 	if err := migrate.CheckDataDirectory(options.FS, s.config.DataDirectory, s.Credentials.GetConfig()); err != nil {
 		return err
 	}
+	if err := migrate.RecordStart(options.FS, s.config.DataDirectory); err != nil {
+		return err
+	}
 	if options.Entropy == nil {
 		if options.Entropy, err = entropy.Open(s.config.EntropyDevice); err != nil {
 			return err

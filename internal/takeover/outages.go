@@ -29,7 +29,7 @@ type outage struct {
 
 // observeMap adds elapsed to the slots that are down, unless no takeover is possible or the operator has planned the outage.
 func (t *outageTracker) observeMap(config *topology.Config, clusterMap *topology.Map, id topology.GroupID, elapsed time.Duration) {
-	if !clusterMap.HasFormat5() || clusterMap.FindGroup(id) == nil {
+	if clusterMap == nil || clusterMap.FindGroup(id) == nil {
 		return
 	}
 	group := clusterMap.FindGroup(id)

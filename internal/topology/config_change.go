@@ -15,7 +15,7 @@ const staleAuthorityAdvice = "it was signed from an outdated copy of ca/; run 'c
 func (c *Config) CheckSuccessor(next *Config) error {
 	c, next = c.GetRootConfig(), next.GetRootConfig()
 	// A backup or a client may still have a configuration from before format 4, whose successors could drop these lists.
-	requiresLists := c.CatalogFormat >= PreviousCatalogFormat
+	requiresLists := c.CatalogFormat >= 4
 	for _, subject := range slices.Sorted(maps.Keys(c.Revocations)) {
 		hasLists := containsAll(next.RevokedKeys[subject], c.RevokedKeys[subject]) && next.HasWithdrawalsOf(c, subject)
 		if requiresLists && !hasLists || next.Revocations[subject] < c.Revocations[subject] {

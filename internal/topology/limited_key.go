@@ -87,9 +87,6 @@ func (c *Config) ListLabKeys(lab string) (keys []*LimitedKey) {
 }
 
 func (c *Config) validateLimitedKeys() error {
-	if len(c.LimitedKeys) > 0 && !c.HasCatalogFormat5() {
-		return errcode.New(errcode.Precondition, "a limited key needs catalog format 5; end the upgrade first, with 'coset cluster end-upgrade'")
-	}
 	if len(c.LimitedKeys) > MaxLimitedKeyCount {
 		return errcode.New(errcode.Config, "%d limited keys exceed the limit of %d", len(c.LimitedKeys), MaxLimitedKeyCount)
 	}

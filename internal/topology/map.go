@@ -34,7 +34,7 @@ type Map struct {
 	HasProtectedShares bool   `cbor:",omitempty"`
 	// RenewalRound is the catalog's sequence at the start of the latest round of renewal, or 0.
 	RenewalRound uint64 `cbor:",omitempty"`
-	// CatalogFormat is 0 before format 5; see HasFormat5.
+	// CatalogFormat is 0 before format 5; see HasFormat6.
 	CatalogFormat int `cbor:",omitempty"`
 	// Arbiters is nil before format 5.
 	Arbiters *Arbiters `cbor:",omitempty"`
@@ -42,7 +42,7 @@ type Map struct {
 
 // MayHaveGenerations reports whether any share may have been renewed. A restore may have lost the record of that.
 func (m *Map) MayHaveGenerations() bool {
-	return m.HasFormat5() && (m.RenewalRound != 0 || m.RestoreEpoch != 0)
+	return m != nil && (m.RenewalRound != 0 || m.RestoreEpoch != 0)
 }
 
 // GroupState is the operator's intent for a group.

@@ -85,9 +85,8 @@ func exportOriginValues(conn *tls.Conn) (sessionID, proof []byte, err error) {
 }
 
 // holdForOriginCheck reports whether it has taken request, which then waits for the check. It renews a lease that is half over.
-// A server of the previous release cannot answer a check, and is refused altogether once the upgrade has ended.
 func (c *serverConnection) holdForOriginCheck(route *route, request *Request) bool {
-	if request.frame.method&^0xff != RepairMethods || !request.Peer.IsServer() || c.isPreviousServer || c.server.options.Client == nil {
+	if request.frame.method&^0xff != RepairMethods || !request.Peer.IsServer() || c.server.options.Client == nil {
 		return false
 	}
 	origin := &c.origin

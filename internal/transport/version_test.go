@@ -14,7 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
-const upgradeStep = "a server of release 0.4.0 cannot join it; upgrade that server"
+const upgradeStep = "a server of release 0.5.0 cannot join it; upgrade that server"
 
 var previousProtocols = []string{"coset/2", "coset/1"}
 

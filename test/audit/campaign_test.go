@@ -147,8 +147,6 @@ func (c *campaign) countJobs(recorded *recording) {
 			c.counts["local jobs"]++
 		case len(job.Plan.Targets) == 0:
 			c.counts["scrub jobs"]++
-		case isLegacy(&job.Plan):
-			c.counts["legacy global jobs"]++
 		default:
 			c.counts["global jobs"]++
 		}

@@ -200,7 +200,7 @@ func (s *checkSplitter) takeSymbols(m message) ([]byte, error) {
 		part, padBytes = parts[keySecret], plan.KeyBytes
 	case repair.KindDataMask:
 	case repair.KindDataPad:
-		laneCount := countLanes(part.config, plan)
+		laneCount := countLanes(plan)
 		padBytes = (plan.DataBytes/gf64.SymbolSize + laneCount - 1) / laneCount * gf64.SymbolSize
 	default:
 		return m.body, nil

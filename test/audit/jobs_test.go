@@ -90,7 +90,7 @@ func (c *campaign) runAbortedAttempt(plan repair.Plan) {
 	keyMessageCount := len(plan.Helpers)*(len(plan.Helpers)-1)/2 + len(plan.Helpers)*len(plan.Targets)
 	keyMessageCount += len(slices.DeleteFunc(slices.Clone(plan.Relays), func(s topology.ServerID) bool { return slices.Contains(plan.ListMembers(), s) }))
 	padMessageCount := keyMessageCount + len(plan.Dealers)*(len(plan.Helpers)+len(plan.Targets)-1)
-	count := padMessageCount + c.random.IntN((len(plan.Helpers)-1)*countLanes(c.config, &plan)+1)
+	count := padMessageCount + c.random.IntN((len(plan.Helpers)-1)*countLanes(&plan)+1)
 	if c.random.IntN(3) == 0 {
 		count = 1 + c.random.IntN(padMessageCount)
 	}

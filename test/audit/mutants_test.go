@@ -86,8 +86,6 @@ var mutants = map[string]mutant{
 		"\treturn s.fillStream(p, s.kernel)\n}\n", "return s.fillStream(p, zeroKey{})\n}\ntype zeroKey struct{}\nfunc (zeroKey) Fill(p []byte) error { clear(p); return nil }\n")),
 	"the threshold is 1 too low": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
 		"threshold := e.randomCount\n", "threshold := e.randomCount - 1\n")),
-	"a legacy plan has a lane too many": newMutant("TestSmallCodeWithLegacyPlans", unexplainedOrLeaked+`|fits no job|projections are not`, newEdit("internal/repair/legacy.go",
-		"p.Plan, p.Dealers)\n", "p.Plan, p.Dealers) + 1\n")),
 	"the mask comes from the dealers alone": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/repair/dealers.go",
 		"p.maskDealers = handlers[:position+1]", "p.maskDealers = handlers[:min(position+1, len(p.Dealers))]")),
 	"two lanes have the same pad": newMutant("TestSmallCodeWithEveryServerSet", `dimensions leak`, newEdit("internal/coding/mrlrc/pad.go",

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -25,29 +24,6 @@ func TestSmallCodeWithDealersThatShareTrunks(t *testing.T) {
 			c.runRepair(plan)
 		}
 	})
-	c.requireNoLeakageToPairs()
-}
-
-// Until the upgrade has ended, plans have the form of release 0.4.0, whose coordinators also forward the sums.
-func TestSmallCodeWithLegacyPlans(t *testing.T) {
-	t.Parallel()
-	// With 5 groups, the dealers share trunks.
-	for _, groupCount := range []int{5, 11} {
-		t.Run(fmt.Sprintf("groups=%d", groupCount), func(t *testing.T) { auditLegacyPlans(t, groupCount) })
-	}
-}
-
-func auditLegacyPlans(t *testing.T, groupCount int) {
-	config := newTinyConfig(groupCount, true)
-	config.CatalogFormat = 4
-	c := runSmallCampaign(t, config, func(c *campaign) {
-		for variation := range uint64(4) {
-			plan := repairtest.AssignMostLanes(c.config, c.newSmallGroupPlan(), repair.RoleOptions{Variation: variation})
-			plan.IsForwarded = variation%2 == 0
-			c.runRepair(plan)
-		}
-	})
-	require.Equal(t, 4, c.counts["legacy global jobs"])
 	c.requireNoLeakageToPairs()
 }
 

@@ -60,19 +60,12 @@ type bodyLayout struct {
 	key, lanes []bodyPart
 }
 
-// isLegacy reports whether plan has the form of release 0.4.0, in which one message carries all lanes.
-func isLegacy(plan *repair.Plan) bool { return !plan.IsLocal() && len(plan.Collectors) == 0 }
-
 // countLanes is right for a plan with targets. The linear forms do not fit unless the participants used the same count.
-func countLanes(config *topology.Config, plan *repair.Plan) int {
-	switch {
-	case plan.IsLocal():
+func countLanes(plan *repair.Plan) int {
+	if plan.IsLocal() {
 		return len(plan.Processors)
-	case isLegacy(plan):
-		return max(1, len(plan.Dealers)-repair.GetThreshold(config, plan, plan.Dealers))
-	default:
-		return len(plan.Collectors)
 	}
+	return len(plan.Collectors)
 }
 
 // listParts returns the parts that a body of kind consists of, or repeats for each target.
@@ -87,9 +80,7 @@ func (l *bodyLayout) listParts(kind repair.Kind, m *message) []bodyPart {
 		return l.key
 	case kind == repair.KindDataPad:
 		return oneLane
-	case isLegacy(l.plan):
-		return slices.Concat(l.key, l.lanes)
-	case slices.Index(slices.Concat(l.plan.Processors, l.plan.Collectors), laneServer)%countLanes(nil, l.plan) == 0:
+	case slices.Index(slices.Concat(l.plan.Processors, l.plan.Collectors), laneServer)%countLanes(l.plan) == 0:
 		return slices.Concat(l.key, oneLane)
 	default:
 		return oneLane
@@ -197,7 +188,7 @@ func (s *splitter) addJob(job *repair.Job) error {
 	}
 	s.layouts[job.Plan.ComputeID()] = &bodyLayout{
 		plan: &job.Plan, key: s.addLanes(keySecret, shares[keySecret], 1, false),
-		lanes: s.addLanes(payloadSecret, shares[payloadSecret], countLanes(s.config, &job.Plan), !isLegacy(&job.Plan)),
+		lanes: s.addLanes(payloadSecret, shares[payloadSecret], countLanes(&job.Plan), true),
 	}
 	return nil
 }

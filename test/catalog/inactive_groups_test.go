@@ -97,15 +97,6 @@ func TestRestoreWithUnreportedGroupsMakesNoSecondCatalog(t *testing.T) {
 	})
 }
 
-// Voters of release 0.4.0 would hold their lease with 38 servers.
-func TestRecoveryDuringAnUpgradeNeedsAllBut29Servers(t *testing.T) {
-	runWithOldVersion(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		partitionWithUnreportedGroups(t, cluster, 6, 38)
-		_, err := recoverCatalog(t, cluster, true)
-		require.ErrorContains(t, err, "67 of 105 servers answer, and 76 must")
-	})
-}
-
 func TestUninstalledGroupsBlockNeitherAColdStartNorARecovery(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
 		addGroups(t, cluster, 15)
@@ -153,17 +144,6 @@ func TestServersWithEmptyDisksDoNotReviveAReplacedCatalog(t *testing.T) {
 		defer cancel()
 		_, err := oldCatalog.Lookup(ctx, bucket, "key")
 		require.ErrorIs(t, err, errcode.ErrUnavailable)
-	})
-}
-
-func TestEndOfTheUpgradeLeavesUninstalledGroupsOutOfTheArbiters(t *testing.T) {
-	runWithOldVersion(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		addGroups(t, cluster, 9)
-		cluster.EndUpgrade()
-		time.Sleep(5 * time.Second) // The servers store the first record.
-		cluster.Kill("all")
-		cluster.Launch("all")
-		requireKey(t, cluster, "old")
 	})
 }
 

@@ -46,8 +46,10 @@ const (
 	// unsignedFixture has store format 2 and share format 1.
 	unsignedFixture = "0.1.0"
 	// unendedFixture is that of 0.3.0 after 0.4.0 has run on it. It also has what checkDestroyedVersion reads.
-	unendedFixture            = "0.4.0-unended"
-	previousFixture           = "0.4.0"
+	unendedFixture = "0.4.0-unended"
+	// format4Fixture is the newest one that needs the migration.
+	format4Fixture            = "0.4.0"
+	previousFixture           = "0.5.0"
 	maxConcurrentClusterCount = 3
 	partSize                  = 3000
 )
@@ -107,10 +109,13 @@ func checkFixture(t *testing.T, name string) {
 	require.False(t, hasUpgradeNote(current))
 	require.NotContains(t, current.requireSuccess("status"), "blocked")
 	if !slices.Contains(fixturesWithoutHistory, name) {
-		checkHistory(current, name != previousFixture)
+		checkHistory(current, name != previousFixture && name != format4Fixture)
 	}
 	if name == unendedFixture {
 		checkDestroyedVersion(current)
+	}
+	if name == format4Fixture {
+		checkPrefixGrant(current)
 	}
 	// Repair must accept the old shares as helpers. The wiped servers start from their installed configuration, which is the old one.
 	require.NoError(t, cluster.Kill(t.Context(), "g02"))
@@ -131,6 +136,14 @@ func checkFixture(t *testing.T, name string) {
 		require.NoError(t, cluster.Start(t.Context()))
 		current.requireSuccess("rm --purge --timeout 2m " + bucket + "/" + multipartKey)
 	}
+}
+
+// checkPrefixGrant shares segments that were stored without name statements.
+func checkPrefixGrant(current release) {
+	path := bucket + "/" + multipartKey
+	current.requireSuccess("cluster enrol --dir DIR visitor --grants home:read", "grant create "+path+" --to visitor --actions read --expires 1h")
+	received := current.requireSuccess("get --config DIR/clients/visitor/client.toml " + path + " -")
+	require.NoError(current, contents[multipartKey].CheckReader(strings.NewReader(received), 0))
 }
 
 // migrateWithCrashes kills the migration after increasing delays, until one run finishes.

@@ -205,6 +205,20 @@ func TestMigrationIgnoresTheVotersOfAReplacedCatalog(t *testing.T) {
 	c.requireRefusedConversion("knows a later catalog")
 }
 
+func TestServerThatHasStartedRefusesAnotherMigration(t *testing.T) {
+	c := newStoppedCluster(t, format4Fixture)
+	c.exportAllServers()
+	c.requireConversion()
+	for _, server := range []string{"g00s00", "g00s01"} {
+		require.NoError(t, c.installMigration(vfs.Default, server))
+	}
+	require.NoError(t, migrate.RecordStart(vfs.Default, c.getPath("g00s00", "data")))
+	require.NoError(t, os.Remove(c.options.OutputPath))
+	c.requireConversion()
+	require.ErrorContains(t, c.installMigration(vfs.Default, "g00s00"), "has already run under a later catalog")
+	require.NoError(t, c.installMigration(vfs.Default, "g00s01"))
+}
+
 func TestMigrationIsRepeatedIfAVoterHasRunSinceItsExport(t *testing.T) {
 	c := newStoppedCluster(t, "0.2.0")
 	c.exportAllServers()
@@ -243,7 +257,7 @@ func TestMigrationRefusesDamagedFiles(t *testing.T) {
 
 // Every write fails from the Nth on, as after a crash. A server must refuse until the repetition has given it the same files.
 func TestInstallResumesAfterACrashAtEachWrite(t *testing.T) {
-	for _, name := range []string{unsignedFixture, "0.2.0", "0.3.0", unendedFixture, previousFixture} {
+	for _, name := range []string{unsignedFixture, "0.2.0", "0.3.0", unendedFixture, format4Fixture, previousFixture} {
 		t.Run(name, func(t *testing.T) {
 			c := newStoppedCluster(t, name)
 			c.exportAllServers()

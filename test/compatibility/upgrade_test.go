@@ -154,6 +154,8 @@ func changeCatalog(client release) {
 	client.requireSuccess("put - kept/file", "put - kept/file", "rm kept/file", "undelete kept/file", "rewrite kept/file", "admin quota lab 3TB",
 		"put - kept/withdrawn", "rm --purge --timeout 5m kept/withdrawn", "bucket create temporary", "put - temporary/a", "put - temporary/a", "rm temporary/a",
 		"put - temporary/b/c", "rm -r --purge --force --timeout 5m temporary/b", "bucket delete temporary",
+		"put - kept/linked/original", "cp kept/linked/original kept/linked/copy", "mv kept/linked/copy kept/linked/moved", "tag set kept/linked/moved patient=17", "legal-hold on kept/linked/moved",
+		"legal-hold off kept/linked/moved", "rm kept/linked/original", "rm -r --purge --force --timeout 5m kept/linked",
 		"admin repair pause", "admin repair resume", "admin backup-catalog DIR/backup",
 		"ls kept", "ls --versions kept", "stat kept/file", "get kept/file -", "ls", "admin usage", "admin audit-log", "admin retired-disks")
 }
@@ -228,9 +230,8 @@ func TestUpgrade(t *testing.T) {
 	}
 
 	current.restartGroups("g00", "g01")
-	requireEarlyEndIsRefused(current, "--force", "release 0.4.0 runs on")
+	requireEarlyEndIsRefused(current, "--force", "release 0.5.0 runs on")
 	requireGatewayWorks("during the upgrade")
-	current.requireFailure("grant create genomes/A --to lab --actions read --expires 1h", "upgrade")
 	changeCatalogUnderBothLeaders(previous, current, "g02")
 	current.restartGroups("g02", "g03", "g04")
 	changeCatalog(current)
@@ -271,7 +272,7 @@ func TestUpgrade(t *testing.T) {
 	current.requireFailure("get genomes/deleted -", "does not exist")
 	current.requireFailure("put - runs/medium", "write-once")
 
-	// A recipient reads what the previous release wrote, and that release's client is told why it cannot read what a recipient wrote.
+	// A recipient reads what the previous release wrote, and that release's client reads what a recipient wrote.
 	current.requireSuccess("cluster enrol --dir DIR visitor --grants home:read")
 	for _, path := range []string{"genomes/parts", "genomes/unfinished", "genomes/degraded", "genomes/empty"} {
 		current.requireSuccess("grant create " + path + " --to visitor --actions read,write --expires 1h")
@@ -279,7 +280,7 @@ func TestUpgrade(t *testing.T) {
 	}
 	current.requireFailure("get --config DIR/clients/visitor/client.toml genomes/small -", "no read grant")
 	current.requireSuccess("put --config DIR/clients/visitor/client.toml - genomes/empty/result")
-	previous.requireFailure("get genomes/empty/result -", "upgrade this client")
+	previous.requireSuccess("get genomes/empty/result -")
 
 	// The old shares are repaired, scrubbed and rewritten.
 	current.requireSuccess("admin wait-healthy --timeout 5m", "dev kill --dir DIR g02 g03s01 g04s05", "dev wipe --dir DIR g02 g03s01 g04s05")
@@ -292,32 +293,25 @@ func TestUpgrade(t *testing.T) {
 
 	leader := current.getLeader()
 	current.requireSuccess("dev stop --dir DIR " + leader)
-	previous.requireFailure("server --config DIR/servers/"+leader+"/server.toml", "the catalog has format version 5")
+	previous.requireFailure("server --config DIR/servers/"+leader+"/server.toml", "the catalog has format version 6")
 }
 
-// TestUpgradeMigratesKilledCluster migrates a catalog of format 3 that was being written to when all servers were killed.
+// TestUpgradeMigratesKilledCluster migrates a catalog of the previous release that was being written to when all servers were killed.
 func TestUpgradeMigratesKilledCluster(t *testing.T) {
 	if *previousPath == "" {
 		t.Skip("needs -previous")
 	}
 	t.Parallel()
-	cluster := prepareFixture(t, unendedFixture)
+	cluster := prepareFixture(t, previousFixture)
 	previous, current := release{t, *previousPath, cluster.GetDirectory()}, release{t, cluster.GetExecutable(), cluster.GetDirectory()}
 	previous.requireSuccess("dev start --dir DIR", "admin apply-config --force --timeout 2m DIR/ca/cluster.signed", "admin wait-healthy --timeout 5m")
-	current.requireFailure("put - genomes/refused", "coset migrate")
 	stopLoad := previous.startLoad(0)
 	time.Sleep(2 * time.Second)
 	files := stopLoad()
 	files["genomes/last"] = []byte("acknowledged")
 	previous.requireSuccessWithInput(files["genomes/last"], "put - genomes/last")
 	require.NoError(t, cluster.Kill(t.Context(), devcluster.AllServers))
-	if _, stderr, err := current.runCommand(nil, "dev migrate --dir DIR"); err != nil {
-		t.Log(stderr)
-		require.Contains(t, stderr, "may be an acknowledged change")
-		previous.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m", "dev stop --dir DIR")
-		current.requireSuccess("dev migrate --dir DIR")
-	}
-	current.requireSuccess("dev start --dir DIR")
+	current.requireSuccess("dev migrate --dir DIR", "dev start --dir DIR")
 	current.requireFiles(files)
 	previous.requireFiles(files)
 }

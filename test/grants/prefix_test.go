@@ -172,7 +172,6 @@ func TestGrantNamesTheSegmentsOfAnEarlierRelease(t *testing.T) {
 func TestGrantCoversFilesFromBeforeTheEndOfTheUpgrade(t *testing.T) {
 	runWithOptions(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(f *fixture) {
 		expected := map[string][]byte{"A/parts": f.owner.putParts("A/parts"), "A/large": f.owner.putLarge("A/large")}
-		require.Contains(f, f.owner.runCommand(1, "grant create genomes/A --to visitor --actions read --expires 1h"), "upgrade")
 		f.visitor.runCommand(5, "put - genomes/A/new")
 		f.requireServed(0, f.listSegments("A/parts")...)
 		f.EndUpgrade()

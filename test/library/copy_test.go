@@ -33,27 +33,31 @@ func copyKey(t *testing.T, client *coset.Client, from, toBucket, to string, opti
 	return err
 }
 
-// putEachLayout stores data as a plain version, in stored parts from before the end of the upgrade, as a stream, and in appended parts.
+// putEachLayout stores data as a plain version, in stored parts as release 0.4.0 did, as a stream, and in appended parts.
 func putEachLayout(t *testing.T, cluster *clustertest.Cluster, data []byte) (keys []string) {
-	client, metadata := openClient(t, cluster, coset.Options{MemoryLimit: 4 << 20}), coset.Metadata{"sample": "17"}
-	put := func(streamKey, partsKey string) {
-		_, err := client.Put(t.Context(), bucket, streamKey, newStream(data), coset.PutOptions{Metadata: metadata})
+	lab, metadata := cluster.NewLab(clustertest.LabOptions{}), coset.Metadata{"sample": "17"}
+	client, session := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 4 << 20}), lab.OpenSession()
+	_, err := openClient(t, cluster, coset.Options{}).Put(t.Context(), bucket, "plain", bytes.NewReader(data), coset.PutOptions{Metadata: metadata})
+	require.NoError(t, err)
+	_, err = client.Put(t.Context(), bucket, "stream", newStream(data), coset.PutOptions{Metadata: metadata})
+	require.NoError(t, err)
+	for _, key := range []string{"stored-parts", "appended-parts"} {
+		upload, err := client.CreateUpload(t.Context(), bucket, key, metadata)
 		require.NoError(t, err)
-		upload, err := client.CreateUpload(t.Context(), bucket, partsKey, metadata)
-		require.NoError(t, err)
-		parts := make([]coset.PartInfo, catalog.MaxLookupSourceCount+2)
-		for index := range parts {
-			part := data[index*len(data)/len(parts) : (index+1)*len(data)/len(parts)]
-			parts[index], err = client.PutPart(t.Context(), upload, 2*index+1, bytes.NewReader(part), coset.PartOptions{Metadata: coset.Metadata{"first": string('a' + part[0]%26)}})
+		const partCount = catalog.MaxLookupSourceCount + 2
+		for index := range partCount {
+			part := data[index*len(data)/partCount : (index+1)*len(data)/partCount]
+			partMetadata := coset.Metadata{"first": string('a' + part[0]%26)}
+			if key == "stored-parts" {
+				clienttest.PutStoredPart(t, session, upload, 2*index+1, part, partMetadata)
+				continue
+			}
+			_, err = client.PutPart(t.Context(), upload, 2*index+1, bytes.NewReader(part), coset.PartOptions{Metadata: partMetadata})
 			require.NoError(t, err)
 		}
-		_, err = client.CompleteUpload(t.Context(), upload, parts, coset.CompleteOptions{})
+		_, err = client.CompleteUpload(t.Context(), upload, clienttest.ListParts(t, client, upload), coset.CompleteOptions{})
 		require.NoError(t, err)
 	}
-	put("plain", "stored-parts")
-	require.ErrorIs(t, copyKey(t, client, "plain", bucket, "early", coset.CopyOptions{ShareOnly: true}), coset.ErrNotShareable)
-	cluster.EndUpgrade()
-	put("stream", "appended-parts")
 	return []string{"plain", "stored-parts", "stream", "appended-parts"}
 }
 
@@ -73,7 +77,7 @@ func describeContents(t *testing.T, client *coset.Client, key string) (descripti
 
 func TestCopiesShareTheSegmentsOfEveryLayout(t *testing.T) {
 	t.Parallel()
-	options := clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat, Timing: topology.Timing{Retention: 20 * time.Second}}
+	options := clustertest.Options{Timing: topology.Timing{Retention: 20 * time.Second}}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		data := generateData(copiedSize, 1)
 		keys := putEachLayout(t, cluster, data)

@@ -420,23 +420,14 @@ func TestInputLengthsAroundPiecesWithAnySizeHint(t *testing.T) {
 	})
 }
 
-func TestNoExtentIsWrittenUntilTheUpgradeEnds(t *testing.T) {
+func TestUploadWithAStoredPartContinuesInAnExtent(t *testing.T) {
 	t.Parallel()
-	clustertest.Run(t, clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat}, func(t *testing.T, cluster *clustertest.Cluster) {
-		client, data, state := openClient(t, cluster, coset.Options{MemoryLimit: smallMemoryLimit}), generateData(30*rowSize, 1), md5.New()
-		// The retry replays the first bytes, which the hash has already.
-		input := io.MultiReader(newStream(data[:10*rowSize]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[10*rowSize:]))
-		_, err := client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{Hash: state})
-		require.NoError(t, err)
-		require.Equal(t, md5.Sum(data), [md5.Size]byte(state.Sum(nil)))
-		require.EqualValues(t, len(data), lookUpHead(t, cluster, "stream").DataLength)
-		cluster.Start("g02")
-
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		lab := cluster.NewLab(clustertest.LabOptions{})
+		client := clienttest.OpenOnLab(t, lab, coset.Options{})
 		u := createTestUpload(t, client, "parts", 2, rowSize)
-		require.NoError(t, u.putPart(client, 0))
-		cluster.WaitUntilHealthy()
-		cluster.EndUpgrade()
-		client = openClient(t, cluster, coset.Options{})
+		clienttest.PutStoredPart(t, lab.OpenSession(), u.Upload, 1, u.contents[0], nil)
+		u.parts[0] = clienttest.ListParts(t, client, u.Upload)[0]
 		require.NoError(t, u.putPart(client, 1))
 		u.complete(client, client)
 		version, err := cluster.Session.Catalog.Lookup(t.Context(), bucket, "parts")

@@ -41,13 +41,10 @@ func waitForShareCount(cluster *clustertest.Cluster, expectedCount int) {
 
 func TestTagsFollowTheirVersionAndGoWithIt(t *testing.T) {
 	t.Parallel()
-	options := clustertest.Options{ConfigureCluster: clustertest.UsePreviousFormat, Timing: topology.Timing{Retention: 10 * time.Second}}
+	options := clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		ctx, client, tags := t.Context(), openClient(t, cluster, coset.Options{MemoryLimit: 4 << 20}), coset.Tags{"patient": "Müller 17", "empty": ""}
 		old := putData(t, client, "old", nil)
-		_, err := client.PutTags(ctx, bucket, "old", coset.VersionID{}, tags)
-		require.ErrorContains(t, err, "end the upgrade")
-		cluster.EndUpgrade()
 		info, err := client.PutTags(ctx, bucket, "old", coset.VersionID{}, tags)
 		require.NoError(t, err)
 		require.Equal(t, old.Version, info.Version)

@@ -88,8 +88,7 @@ func TestSpareAndReturningPrimaryGetTheDecidedGeneration(t *testing.T) {
 	})
 }
 
-// A server of release 0.4.0 knows no generation, and may return until the upgrade has ended.
-func TestNothingIsRenewedUntilTheUpgradeHasEnded(t *testing.T) {
+func TestScheduledRenewalRunsBeforeTheUpgradeHasEnded(t *testing.T) {
 	if testing.Short() {
 		t.Skip("starts a cluster")
 	}
@@ -104,12 +103,6 @@ func TestNothingIsRenewedUntilTheUpgradeHasEnded(t *testing.T) {
 		f.putParts("parts", 2, 50_000)
 		f.WaitUntilHealthy()
 		old := f.readShares()
-		require.ErrorContains(t, f.Session.Catalog.RequestRenewal(t.Context(), allRows), "upgrade")
-		time.Sleep(70 * time.Second)
-		require.Zero(t, f.fetchMap().RenewalRound)
-		require.Equal(t, old, f.readShares())
-
-		f.EndUpgrade()
 		f.WaitUntil(waitTimeout, "the schedule has started a round", func() bool { return f.fetchMap().RenewalRound != 0 })
 		f.waitForRound()
 		f.requireOneGeneration()

@@ -264,7 +264,7 @@ func listConfigChanges(current, next *topology.Config) []string {
 		add("set the trunk guarantee to %t", next.TrunkGuarantee)
 	}
 	if next.CatalogFormat > current.CatalogFormat {
-		add("end the upgrade, after which no server can return to release 0.4.0")
+		add("end the upgrade, after which no server can return to release 0.5.0")
 	}
 	if next.Lineage.GetIndex() != current.Lineage.GetIndex() {
 		add("set the catalog's lineage to %v", next.Lineage)

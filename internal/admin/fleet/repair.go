@@ -26,10 +26,9 @@ func (o *Operator) changeRepairSetting(ctx context.Context, setting catalog.Repa
 	}
 	limits := state.Map.Repair
 	// An administrator who repeats a temporary setting makes it permanent.
-	if change(&limits); limits != state.Map.Repair || state.Map.HasFormat5() {
-		if err := o.commitChange(ctx, func(ctx context.Context) error { return o.Session.Catalog.SetRepairSetting(ctx, setting, limits) }); err != nil {
-			return err
-		}
+	change(&limits)
+	if err := o.commitChange(ctx, func(ctx context.Context) error { return o.Session.Catalog.SetRepairSetting(ctx, setting, limits) }); err != nil {
+		return err
 	}
 	if o.IsDryRun {
 		o.printRepairLimits(limits, catalog.DelayEnds{})

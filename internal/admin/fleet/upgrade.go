@@ -23,7 +23,7 @@ func (o *Operator) checkReleases(ctx context.Context, state *clusterState, confi
 		})
 		switch {
 		case len(outdated) > 0:
-			return errcode.New(errcode.Precondition, "the upgrade cannot end while release 0.4.0 runs on %s; install this release there, and restart", formatServers(outdated))
+			return errcode.New(errcode.Precondition, "the upgrade cannot end while release 0.5.0 runs on %s; install this release there, and restart", formatServers(outdated))
 		case len(silent) == 0 || isForced:
 			return nil
 		case time.Now().After(deadline) || wait.Sleep(ctx, releaseCheckInterval) != nil:

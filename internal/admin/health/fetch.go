@@ -93,7 +93,7 @@ func fetchStatusAndConfig(ctx context.Context, cluster *session.Session) (*catal
 // newReport summarizes inspections, which are in the order of config.ListServers.
 func newReport(config *topology.Config, inspections []membership.Inspection) *Report {
 	report := &Report{ServersTotal: len(inspections), ConfigSerial: config.Serial, lineageQuorumSize: config.CountLineageQuorum(), Repair: RepairReport{Stalls: []string{}}}
-	report.hasCatalogFormat5 = config.HasCatalogFormat5()
+	report.hasCatalogFormat6 = config.HasCatalogFormat6()
 	var newestMapVersion uint64
 	for index, group := range config.Groups {
 		groupReport := GroupReport{ID: group.ID.String(), Zone: group.Zone}

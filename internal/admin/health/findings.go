@@ -65,7 +65,7 @@ func (r *Report) listServerChecks(now time.Time) []serverCheck {
 			}},
 		{"earlier release after the end of the upgrade", "install this release and restart the server",
 			func(s *ServerReport) string {
-				return describeIf(r.hasCatalogFormat5 && !s.HasLatestRelease(), s, "")
+				return describeIf(r.hasCatalogFormat6 && !s.HasLatestRelease(), s, "")
 			}},
 		{"old signed configuration", "check that the server reaches the catalog; until then it lacks the newest revocations",
 			func(s *ServerReport) string {

@@ -76,7 +76,7 @@ type Report struct {
 	answerCount int
 	// lineageQuorumSize is the number of servers that a cold start needs.
 	lineageQuorumSize int
-	hasCatalogFormat5 bool
+	hasCatalogFormat6 bool
 }
 
 // MarshalJSON writes an unknown margin as null.

@@ -38,8 +38,8 @@ type Header struct {
 	LogicalBytes int64     `json:"logical_bytes"`
 	// SignedConfig is the cluster's configuration at StartedAt. Older backups have none.
 	SignedConfig []byte `json:"signed_config,omitempty"`
-	// IsMigrated marks the output of Migrate, whose state has a later format than SignedConfig.
-	IsMigrated bool `json:"migrated,omitempty"`
+	// MigratedFormat is the catalog format to which Migrate has raised the state, or 0. SignedConfig keeps the earlier one.
+	MigratedFormat int `json:"migrated_format,omitempty"`
 }
 
 // Write streams a backup of a running catalog to destination, and verifies its checksum on the way.

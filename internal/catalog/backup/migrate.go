@@ -28,7 +28,7 @@ func Migrate(destination io.Writer, source io.Reader, convert func(output io.Wri
 	if err != nil {
 		return err
 	}
-	header.IsMigrated = true
+	header.MigratedFormat = topology.PreviousCatalogFormat
 	if err = json.NewEncoder(compressor).Encode(header); err == nil {
 		err = convert(compressor, contents)
 	}
@@ -43,7 +43,7 @@ func (h *Header) checkRestorable(clusterID string) error {
 	if h.ClusterID != clusterID {
 		return errcode.New(errcode.Invalid, "the backup is of cluster %q, but the configuration is for cluster %q", h.ClusterID, clusterID)
 	}
-	if config, err := identity.ParseSignedConfig(h.SignedConfig); !h.IsMigrated && (err != nil || config.CatalogFormat < topology.PreviousCatalogFormat) {
+	if config, err := identity.ParseSignedConfig(h.SignedConfig); h.MigratedFormat < topology.PreviousCatalogFormat && (err != nil || config.CatalogFormat < topology.PreviousCatalogFormat) {
 		return topology.NewLegacyFormatError("the backup")
 	}
 	return nil

@@ -22,7 +22,7 @@ type earlyConfirmation struct {
 // startEarlyConfirmation returns nil if a voter is nearby, because a query after the leader's reply is then as fast, and cheaper.
 func (c *Client) startEarlyConfirmation(ctx context.Context, mutation *catalog.Mutation) *earlyConfirmation {
 	leader := c.leader.Load()
-	if leader == nil || c.credentials.GetSelf().IsServer() || !c.hasFormat5() {
+	if leader == nil || c.credentials.GetSelf().IsServer() {
 		return nil
 	}
 	nearest := c.findNearestVoter([]topology.ServerID{*leader})

@@ -26,9 +26,6 @@ type partContextsKey struct{}
 // partContexts is nil, or holds the context of each part's caller. A part is left out of every attempt that starts after its context
 // has ended, so that it cannot replace a later attempt of that part. It then gets its context's error.
 func (c *Client) ExtendUpload(ctx context.Context, request catalog.ExtendUploadRequest, partContexts []context.Context) ([]PartResult, error) {
-	if err := c.RequireFormat5(ctx, "an extent"); err != nil {
-		return nil, err
-	}
 	contexts := map[segment.Salt]context.Context{}
 	for index, partContext := range partContexts {
 		contexts[request.Parts[index].Salt] = partContext

@@ -32,19 +32,8 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 	if err := cmp.Or(catalog.ValidateBucketName(bucket), catalog.ValidateKey(key)); err != nil {
 		return nil, err
 	}
-	request.Purpose |= catalog.WithWriteDuration
-	flags, err := c.getLookupFlags(ctx)
-	if err != nil {
-		return nil, err
-	}
-	request.Purpose |= flags
+	request.Purpose |= catalog.WithWriteDuration | catalog.WithKeyHistory | catalog.WithSources
 	version, err := c.findVersion(c.startQuery(ctx), &request)
-	if errcode.GetCode(err) == errcode.Invalid && flags == 0 {
-		// The version may have a manifest, and the map be from before the end of the upgrade.
-		if clusterMap, _ := c.RefreshMap(ctx); clusterMap.HasFormat5() {
-			return c.LookupVersion(ctx, request)
-		}
-	}
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:
 		return nil, catalog.NewVersionLookupError(code, bucket, key, request.Version)

@@ -64,12 +64,10 @@ func (c *Client) CreateBucketWithSettings(ctx context.Context, request catalog.C
 
 // CheckBucketExists is GetBucket for a caller that only refuses a write early. It believes one voter that the bucket exists.
 func (c *Client) CheckBucketExists(ctx context.Context, name string) error {
-	if c.hasFormat5() {
-		call := newCall(c, catalog.BucketHintEndpoint, &catalog.BucketReference{Name: name}, toAnyVoter)
-		call.candidates = c.listVotersNearestFirst()
-		if exists, err := fetchValue(ctx, call); err != nil || *exists {
-			return err
-		}
+	call := newCall(c, catalog.BucketHintEndpoint, &catalog.BucketReference{Name: name}, toAnyVoter)
+	call.candidates = c.listVotersNearestFirst()
+	if exists, err := fetchValue(ctx, call); err != nil || *exists {
+		return err
 	}
 	_, err := c.GetBucket(ctx, name)
 	return err
@@ -153,11 +151,6 @@ func (c *Client) GetPartPages(ctx context.Context, request catalog.PartPagesRequ
 
 // ConfigureBucket changes the settings of a bucket. The caller must administer it.
 func (c *Client) ConfigureBucket(ctx context.Context, request catalog.ConfigureBucketRequest) error {
-	if request.HasUnpinnedRanges != nil {
-		if err := c.RequireFormat5(ctx, "a bucket's setting for ranges"); err != nil {
-			return err
-		}
-	}
 	_, err := c.executeMutation(ctx, &catalog.Mutation{ConfigureBucket: &request})
 	return err
 }

@@ -43,25 +43,7 @@ func (c *Client) RequireFormat6(ctx context.Context, feature string) error {
 	return clusterMap.RequireFormat6(feature)
 }
 
-// RequireFormat5 is that of the map, which it refreshes before it refuses.
-func (c *Client) RequireFormat5(ctx context.Context, feature string) error {
-	clusterMap, err := c.GetMap(ctx)
-	if err == nil && !clusterMap.HasFormat5() {
-		clusterMap, err = c.RefreshMap(ctx)
-	}
-	if err != nil {
-		return err
-	}
-	return clusterMap.RequireFormat5(feature)
-}
-
-// hasFormat5 does no I/O, so it may be false for a while after an upgrade.
-func (c *Client) hasFormat5() bool {
-	clusterMap := c.GetCachedMap()
-	return c.credentials.GetConfig().HasCatalogFormat5() || clusterMap != nil && clusterMap.HasFormat5()
-}
-
-// GetTimeline asks the leader, which must have format 5. It repeats a slow query once, because that may have waited for an election.
+// GetTimeline asks the leader. It repeats a slow query once, because that may have waited for an election.
 func (c *Client) GetTimeline(ctx context.Context) (*Timeline, error) {
 	for isRepeated := false; ; isRepeated = true {
 		sentAt := time.Now()
@@ -114,14 +96,4 @@ func attachChangeLimits(ctx context.Context, mutation *catalog.Mutation) error {
 	case <-ctx.Done():
 		return addContextError(ctx, newUnreachableError(nil))
 	}
-}
-
-// getLookupFlags returns the flags that every voter knows. The configuration may be from before the end of the upgrade.
-func (c *Client) getLookupFlags(ctx context.Context) (catalog.LookupPurpose, error) {
-	if !c.credentials.GetConfig().HasCatalogFormat5() {
-		if clusterMap, err := c.GetMap(ctx); err != nil || !clusterMap.HasFormat5() {
-			return 0, err
-		}
-	}
-	return catalog.WithKeyHistory | catalog.WithSources, nil
 }

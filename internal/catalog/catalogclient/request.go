@@ -39,12 +39,6 @@ func (c *Client) executeMutation(ctx context.Context, mutation *catalog.Mutation
 		c.ReportDenial(ctx, mutation.DescribeAccess())
 		return nil, err
 	}
-	// A leader of release 0.4.0 would ignore the lock.
-	if mutation.SetsLocks() && !c.GetCachedMap().HasFormat5() {
-		if err := c.RequireFormat5(ctx, "a lock"); err != nil {
-			return nil, err
-		}
-	}
 	if err := attachChangeLimits(ctx, mutation); err != nil {
 		return nil, err
 	}
@@ -180,13 +174,13 @@ func (c *Client) startQuery(ctx context.Context) context.Context {
 	return catalog.WithCallID(ctx, id)
 }
 
-// encodeRequestBody omits the catalog.CallID where a voter of release 0.4.0 would ignore the lineage because of it.
+// encodeRequestBody returns the lineage, the catalog.CallID and the person of a request, as far as it has them.
 func (c *Client) encodeRequestBody(ctx context.Context) []byte {
 	body, id := c.encodeRequestLineage(), catalog.GetCallID(ctx)
 	if person := catalog.GetPerson(ctx); person != "" {
 		return catalog.JoinRequestBody(body, id, person)
 	}
-	if id == (catalog.CallID{}) || body != nil && !c.credentials.GetConfig().HasCatalogFormat5() {
+	if id == (catalog.CallID{}) {
 		return body
 	}
 	return append(body, id[:]...)

@@ -17,7 +17,7 @@ func (c *Client) PrepareMutation() {
 	c.PrefetchMap()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.ticketFetch != nil || time.Since(c.ticketTime) < maxTicketAge || !c.hasFormat5() {
+	if c.ticketFetch != nil || time.Since(c.ticketTime) < maxTicketAge {
 		return
 	}
 	done := make(chan struct{})

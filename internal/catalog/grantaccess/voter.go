@@ -20,7 +20,6 @@ import (
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/grant/enforcer"
 	"github.com/tinmoor/coset/internal/identity"
-	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -118,14 +117,8 @@ func (v *Voter) HandleEvidence(ctx context.Context, peer *identity.Peer, request
 	return evidence, err
 }
 
-// VerifyMutation is the leader's check of what the state machine cannot verify: the signer of a grant or of names, and the format.
-func (v *Voter) VerifyMutation(clusterMap *topology.Map, peer *identity.Peer, mutation *catalog.Mutation) error {
-	if !mutation.NeedsGrantFormat() {
-		return nil
-	}
-	if err := clusterMap.RequireFormat5("a prefix grant"); err != nil {
-		return errcode.New(errcode.Invalid, "%v", err)
-	}
+// VerifyMutation is the leader's check of what the state machine cannot verify: the signer of a grant or of names.
+func (v *Voter) VerifyMutation(peer *identity.Peer, mutation *catalog.Mutation) error {
 	if mutation.AddNames != nil {
 		_, err := v.verifyOwnKey(peer, mutation.AddNames.Certificates)
 		return err

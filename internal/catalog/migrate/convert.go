@@ -24,7 +24,7 @@ import (
 // migration is the header of the file that Convert writes.
 type migration struct {
 	SignedConfig []byte
-	// HasState means that the restore file of a new catalog follows. A catalog of format 4 keeps its voters' databases.
+	// HasState means that the restore file of a new catalog follows. A catalog of the previous release keeps its voters' databases.
 	HasState bool
 	// Exports are those of the servers with a member.
 	Exports []export

@@ -103,7 +103,7 @@ func mayBeAcknowledged(entry *raftpb.Entry) bool {
 	if command.Request != nil {
 		return command.Request.Mutation.RecordReads == nil && command.Request.Mutation.ConfirmCertificate == nil
 	}
-	return command.Tick == nil && command.UpdateServers == nil && command.InitializeLegacy == nil && command.InitializeFormat4 == nil
+	return command.Tick == nil && command.UpdateServers == nil && command.InitializeLegacy == nil && command.InitializeFormat4 == nil && command.InitializeFormat5 == nil
 }
 
 // convertState loads the backup stream source into a temporary database beside outputPath, converts it, and calls write.

@@ -11,13 +11,11 @@ import (
 
 	"github.com/tinmoor/coset/internal/atomicfile"
 	"github.com/tinmoor/coset/internal/codec"
-	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/consensus/lineagestore"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/lineage"
-	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
@@ -85,13 +83,13 @@ func (s *stoppedServer) findSourceDatabase() (string, error) {
 	hasDatabase, databaseErr := s.hasFile(consensus.DatabaseDirectoryName)
 	hasFormer, formerErr := s.hasFile(formerDatabaseName)
 	hasRestoreFile, restoreErr := s.hasFile(consensus.RestoreFileName)
-	isBound, storeErr := store.HasCatalogOrigin(s.files, s.getPath(config.ShareDirectoryName))
+	hasRun, storeErr := s.hasRunBoundCatalog()
 	switch err := errors.Join(databaseErr, formerErr, restoreErr, storeErr); {
 	case err != nil:
 		return "", err
 	case hasDatabase:
 		return consensus.DatabaseDirectoryName, nil
-	case hasFormer && !isBound:
+	case hasFormer && !hasRun:
 		return formerDatabaseName, nil
 	case hasRestoreFile && s.credentials.GetConfig().CatalogFormat < topology.LatestCatalogFormat:
 		return "", errcode.New(errcode.Precondition, "%s awaits a start; finish the restore with the release that began it, or remove the file",

@@ -33,7 +33,7 @@ func (s *stoppedServer) installMigration(header *migration, restoreFile io.Reade
 		return err
 	}
 	applied, appliedSigned := s.credentials.GetAppliedConfig()
-	isInstalled := bytes.Equal(appliedSigned, header.SignedConfig) || applied.Serial > next.Serial && applied.HasCatalogFormat5()
+	isInstalled := bytes.Equal(appliedSigned, header.SignedConfig) || applied.Serial > next.Serial && applied.HasCatalogFormat6()
 	var current *member
 	if hasDatabase, err := s.hasFile(consensus.DatabaseDirectoryName); err != nil {
 		return err
@@ -51,6 +51,9 @@ func (s *stoppedServer) installMigration(header *migration, restoreFile io.Reade
 		}
 	}
 	if header.HasState && !isInstalled {
+		if err := vfsfile.Replace(s.files, s.getPath(unusedMigrationMarkerName), nil); err != nil {
+			return err
+		}
 		if err := s.prepareNewCatalog(next.Lineage.HasVoter(s.id), restoreFile); err != nil {
 			return err
 		}
@@ -73,11 +76,14 @@ func (s *stoppedServer) checkUnchanged(header *migration, next *topology.Config,
 	} else if err := own.CheckSuccessor(next); err != nil || !header.HasState {
 		return err
 	}
-	isBound, err := store.HasCatalogOrigin(s.files, s.getPath(config.ShareDirectoryName))
+	hasRun, err := s.hasRunBoundCatalog()
 	if err != nil {
 		return err
 	}
-	if isBound || current != nil && !current.isLegacy() {
+	// Release 0.4.0 has bound the shares to the very catalog that the file was converted from.
+	isSourceBound := slices.ContainsFunc(header.Exports, func(e export) bool { return e.Member.CatalogFormat == 4 })
+	isBoundBySource := isSourceBound && s.credentials.GetConfig().CatalogFormat < topology.PreviousCatalogFormat
+	if hasRun && !isBoundBySource || current != nil && !current.isLegacy() {
 		return errcode.New(errcode.Precondition, "the server has already run under a later catalog than the file was converted from; install only the file that the other servers have")
 	}
 	index := slices.IndexFunc(header.Exports, func(e export) bool { return e.Server == s.id })

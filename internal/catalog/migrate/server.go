@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/consensus/lineagestore"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
@@ -20,6 +21,8 @@ const (
 	formerDatabaseName = "catalog-unmigrated"
 	// newDirectoryMarkerName is in a data directory that was empty when this release started on it under a legacy configuration.
 	newDirectoryMarkerName = "needs-no-migration"
+	// unusedMigrationMarkerName is in a data directory from Install until the server's next start.
+	unusedMigrationMarkerName = "migration-unused"
 )
 
 // dataDirectory is a server's data directory on files.
@@ -38,6 +41,22 @@ func (d dataDirectory) hasFile(name string) (bool, error) {
 	return err == nil, err
 }
 
+// hasRunBoundCatalog reports whether the shares are bound to a catalog, and the server has started since the last Install.
+func (d dataDirectory) hasRunBoundCatalog() (bool, error) {
+	isBound, originErr := store.HasCatalogOrigin(d.files, d.getPath(config.ShareDirectoryName))
+	isUnused, markerErr := d.hasFile(unusedMigrationMarkerName)
+	return isBound && !isUnused, errors.Join(originErr, markerErr)
+}
+
+// RecordStart follows a successful CheckDataDirectory. From then on, the server refuses the file of another migration.
+func RecordStart(files vfs.FS, directory string) error {
+	err := files.Remove(files.PathJoin(directory, unusedMigrationMarkerName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, vfsfile.SyncDirectory(files, directory))
+}
+
 // CheckDataDirectory precedes a server's first write to directory, and refuses one that needs the migration. A server that
 // has lost its disk, or only its stored configuration, may start with an installed one from before it, and fetches the current one.
 func CheckDataDirectory(files vfs.FS, directory string, current *topology.Config) error {
@@ -47,9 +66,14 @@ func CheckDataDirectory(files vfs.FS, directory string, current *topology.Config
 	data := dataDirectory{files, directory}
 	hasStore, storeErr := data.hasFile(config.ShareDirectoryName)
 	hasMarker, markerErr := data.hasFile(newDirectoryMarkerName)
-	isBound, originErr := store.HasCatalogOrigin(files, data.getPath(config.ShareDirectoryName))
-	if err := errors.Join(storeErr, markerErr, originErr); err != nil || hasMarker || isBound {
+	hasStoredConfig, configErr := data.hasFile(config.SignedConfigFileName)
+	// Only a catalog of format 5 or later has an arbiter record.
+	hasArbiters, arbitersErr := data.hasFile(lineagestore.ArbiterFileName)
+	if err := errors.Join(storeErr, markerErr, configErr, arbitersErr); err != nil {
 		return err
+	}
+	if !hasStoredConfig && (hasMarker || hasArbiters) {
+		return nil
 	}
 	if hasStore {
 		return topology.NewLegacyFormatError(directory)

@@ -7,7 +7,6 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/grantaccess"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
-	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
@@ -85,24 +84,12 @@ func withGrants[Request, Value any](s *Service, handler func(context.Context, *i
 		if need == nil {
 			return handler(ctx, peer, request)
 		}
-		hasFormat5, err := s.checkFormat5(ctx)
-		if hasFormat5 {
-			peer, err = need.Apply(peer, s.grants.Check(ctx, need.Check))
-		}
+		peer, err := need.Apply(peer, s.grants.Check(ctx, need.Check))
 		if err != nil {
 			return nil, err
 		}
 		return handler(ctx, peer, request)
 	}
-}
-
-// checkFormat5 returns false only after a linearizable read, because a server that has just started has no map, or an old one.
-func (s *Service) checkFormat5(ctx context.Context) (bool, error) {
-	if s.getMap().HasFormat5() {
-		return true, nil
-	}
-	cluster, err := readLinearizable(ctx, s, func(view *queries.View) (*schema.ClusterRecord, error) { return view.GetCluster(), nil })
-	return err == nil && cluster.Map.HasFormat5(), err
 }
 
 func (s *Service) registerGrants() {

@@ -63,8 +63,7 @@ func newReplyHandler[Request, Value any](s *Service, entry entryQueues, endpoint
 		if s.host.IsSupersededBy(catalog.DecodeRequestLineage(lineage)) || person != "" && s.getMap() == nil {
 			return transport.Response{Header: codec.Marshal(new(catalog.Reply[Value]))}, nil
 		}
-		// A leader of release 0.4.0 would refuse the longer audit records.
-		if person != "" && s.getMap().HasFormat5() {
+		if person != "" {
 			ctx = catalog.WithPerson(ctx, person)
 		}
 		return serve(catalog.WithCallID(ctx, id), request)

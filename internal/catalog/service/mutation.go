@@ -61,13 +61,8 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.locks.CheckBackup(); err != nil && (mutation.AcceptLostCommits != nil || mutation.ReleaseLostShares != nil) {
 		return nil, err
 	}
-	if err := s.grants.VerifyMutation(s.getMap(), peer, mutation); err != nil {
+	if err := s.grants.VerifyMutation(peer, mutation); err != nil {
 		return nil, err
-	}
-	if mutation.UsesExtents() || mutation.UsesTags() || mutation.SetsLocks() || mutation.ConfigureBucket.SetsExpiryRules() {
-		if err := s.getMap().RequireFormat5("an extent, a tag, a lock or an expiry rule"); err != nil {
-			return nil, errcode.New(errcode.Invalid, "%v", err)
-		}
 	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {

@@ -33,7 +33,7 @@ func (s *Service) observePosition(applied catalog.Position, hasClockReading bool
 
 // getCommandPosition returns state.Command.Position. It is 0 until this leader has applied the readings of all earlier terms.
 func (s *Service) getCommandPosition() catalog.Position {
-	if s.controller.Load() == nil || !s.machine.GetSummary().Map.HasFormat5() {
+	if s.controller.Load() == nil {
 		return 0
 	}
 	return s.clock.readPosition()

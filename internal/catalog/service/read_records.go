@@ -39,13 +39,10 @@ const (
 	localRead
 )
 
-// addReadRecord returns once record is stored. A copy needs a catalog.CallID and format 5, without which it could not be matched.
+// addReadRecord returns once record is stored. A copy needs a catalog.CallID, without which it could not be matched.
 func (s *Service) addReadRecord(ctx context.Context, record catalog.AuditRecord, kind readKind) error {
 	record.Caller = catalog.FormatCaller(record.Caller, catalog.GetPerson(ctx))
-	entry := readlog.Entry{Record: record, IsCopy: kind == digestRead}
-	if summary := s.machine.GetSummary(); summary != nil && summary.Map.HasFormat5() {
-		entry.CallID = catalog.GetCallID(ctx)
-	}
+	entry := readlog.Entry{Record: record, IsCopy: kind == digestRead, CallID: catalog.GetCallID(ctx)}
 	hasCallID := entry.CallID != catalog.CallID{}
 	if entry.IsCopy && !hasCallID {
 		return nil

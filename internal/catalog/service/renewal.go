@@ -37,9 +37,6 @@ func (s *Service) prepareRenewal(ctx context.Context, peer *identity.Peer, mutat
 	if clusterMap == nil {
 		return errNotServing
 	}
-	if err := clusterMap.RequireFormat5("the renewal of shares"); err != nil {
-		return errcode.New(errcode.Invalid, "%v", err)
-	}
 	if request == nil {
 		return nil
 	}

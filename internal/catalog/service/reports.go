@@ -45,7 +45,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 		return nil, errcode.New(errcode.Invalid, "the configuration has no group %s with %d servers", report.Group, len(report.Members))
 	}
 	maps.DeleteFunc(report.Spares, func(slot uint8, _ topology.ServerID) bool {
-		return int(slot) >= len(group.Servers) || !summary.Map.HasFormat5()
+		return int(slot) >= len(group.Servers)
 	})
 	// A machine that has lost its slot learns that from the map, whose version the reply names.
 	if summary.Map.GetHolder(peer.Server) == peer.GetMachine() && leader.acceptReport(peer.Server, report) {

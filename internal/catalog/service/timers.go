@@ -30,7 +30,7 @@ func (c *controller) planTimerUpdate(summary *state.Summary) map[topology.GroupI
 		current.Rebuild = c.rebuilds[group]
 		timers[group] = current
 	}
-	if !summary.Map.HasFormat5() || maps.Equal(timers, c.storedTimers) {
+	if maps.Equal(timers, c.storedTimers) {
 		return nil
 	}
 	return timers

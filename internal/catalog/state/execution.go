@@ -31,13 +31,11 @@ var errUnknownOperation = errors.New("this release does not know the operation; 
 
 func (t *execution) executeCommand(command *commands.Command) error {
 	switch {
-	case command.InitializeFormat4 != nil:
-		return t.initializeCluster(command.InitializeFormat4, 4)
 	case command.InitializeFormat5 != nil:
 		return t.initializeCluster(command.InitializeFormat5, 5)
 	case command.InitializeFormat6 != nil:
 		return t.initializeCluster(command.InitializeFormat6, 6)
-	case command.InitializeLegacy != nil:
+	case command.InitializeLegacy != nil || command.InitializeFormat4 != nil:
 		t.Err = topology.NewLegacyFormatError("the catalog's log")
 	case t.Cluster == nil:
 		return t.DeferRequest(errcode.Unavailable, "the catalog is not initialized")

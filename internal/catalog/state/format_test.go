@@ -11,11 +11,11 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 )
 
-// recordedLog is the log of a test of this package under format 4, with the fields of format 5 in its requests.
+// recordedLog is the log of a test of this package under format 5.
 type recordedLog struct {
 	Name     string
 	Commands [][]byte
-	// Digest is what release 0.4.0 returns from replayLog.
+	// Digest is what release 0.5.0 returns from replayLog.
 	Digest []byte
 }
 
@@ -29,8 +29,8 @@ func replayLog(t *testing.T, commands [][]byte) []byte {
 }
 
 // Voters of both releases apply one log until the upgrade has ended.
-func TestFormat4LogsGiveTheStateOfThePreviousRelease(t *testing.T) {
-	compressed, err := os.ReadFile("testdata/format4-logs.zst")
+func TestFormat5LogsGiveTheStateOfThePreviousRelease(t *testing.T) {
+	compressed, err := os.ReadFile("testdata/format5-logs.zst")
 	require.NoError(t, err)
 	encoded, err := zstd.DecodeTo(nil, compressed)
 	require.NoError(t, err)

@@ -29,20 +29,29 @@ type Conversion struct {
 func ReadFormatVersion(reader pebble.Reader) (int, error) {
 	view, cluster := &queries.View{Reader: reader}, new(schema.ClusterRecord)
 	view.LoadRecord(schema.ClusterKey, cluster)
-	return cluster.FormatVersion, view.Err
+	if cluster.Map.CatalogFormat == 0 {
+		// A leader of release 0.4.0 raises FormatVersion to that of the configuration, although it keeps the rules of format 4.
+		return min(cluster.FormatVersion, 4), view.Err
+	}
+	return cluster.Map.CatalogFormat, view.Err
 }
 
-// ConvertLegacyState brings the state that the indexed batch reads to at least format 4. Equal arguments give equal records.
+// ConvertLegacyState brings the state that the indexed batch reads to at least format 5. Equal arguments give equal records.
 func ConvertLegacyState(batch *pebble.Batch, conversion Conversion) error {
 	m := new(Machine)
 	if err := m.loadState(batch); err != nil || m.applied.Cluster == nil {
 		return cmp.Or[error](err, errcode.New(errcode.Invalid, "the catalog is not initialized"))
 	}
 	t := m.newExecution(batch, 0)
-	if t.Cluster.FormatVersion < topology.PreviousCatalogFormat {
+	if t.Cluster.FormatVersion < 4 {
 		t.convertLegacyRecords()
 	}
-	if t.Cluster.ClusterID == conversion.FormerClusterID {
+	lacksFormat5 := t.Cluster.Map.CatalogFormat < 5
+	if lacksFormat5 {
+		t.raiseToFormat5()
+	}
+	isRunningCatalog := t.Cluster.ClusterID == conversion.FormerClusterID
+	if isRunningCatalog {
 		t.EditCluster().ClusterID = conversion.ClusterID
 	}
 	if conversion.SignedConfig != nil {
@@ -52,13 +61,23 @@ func ConvertLegacyState(batch *pebble.Batch, conversion Conversion) error {
 		}
 		t.skipAddedDeadLogs()
 	}
+	// After a restore the servers may have an arbiter record, which the leader then copies.
+	if lacksFormat5 && isRunningCatalog {
+		t.AddFirstArbiters()
+	}
 	t.storeChanges()
 	return t.Err
 }
 
+func (t *execution) raiseToFormat5() {
+	cluster := t.EditCluster()
+	cluster.FormatVersion = 5
+	cluster.Map.CatalogFormat = 5
+	t.startPositions(true)
+}
+
 func (t *execution) convertLegacyRecords() {
 	cluster := t.EditCluster()
-	cluster.FormatVersion = topology.PreviousCatalogFormat
 	// The origin must follow every date of a version. The wall clock of the last command may lie before those of earlier leaders.
 	cluster.Map.Origin = topology.NewCatalogOrigin(t.findLatestAuditTime().ToTime().Add(1), true)
 	if cluster.ProtectedSequence > 0 {

@@ -75,14 +75,14 @@ func TestLegacyLogEntryStopsTheMember(t *testing.T) {
 	require.ErrorContains(t, err, "coset migrate")
 }
 
-// A leader of release 0.4.0 sends this command if it is given a configuration with format 5.
-func TestEarlierLeaderDoesNotEnableFormat5(t *testing.T) {
+// A leader of release 0.5.0 sends this command if it is given a configuration with format 6.
+func TestEarlierLeaderDoesNotEnableFormat6(t *testing.T) {
 	h := newHarness(t)
 	h.replica = newReplica(t)
 	h.View = &queries.View{Reader: h.database}
-	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: 4}))
-	h.applyCommand(&commands.Command{InitializeFormat4: &commands.Initialization{ClusterID: 1, FormatVersion: 5}})
-	require.False(t, h.getMap().HasFormat5())
-	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: 5}))
-	require.True(t, h.getMap().HasFormat5())
+	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, SignedConfig: h.identities.GetSignedConfig(), FormatVersion: 5}))
+	h.applyCommand(&commands.Command{InitializeFormat5: &commands.Initialization{ClusterID: 1, FormatVersion: 6}})
+	require.False(t, h.getMap().HasFormat6())
+	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: 6}))
+	require.True(t, h.getMap().HasFormat6())
 }

@@ -65,7 +65,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	if err := m.loadState(reader); err != nil || m.applied.Cluster == nil {
 		return err
 	}
-	if m.applied.Cluster.FormatVersion < topology.PreviousCatalogFormat {
+	if m.applied.Cluster.Map.CatalogFormat < topology.PreviousCatalogFormat {
 		return topology.NewLegacyFormatError("the catalog")
 	}
 	m.Publish()

@@ -43,10 +43,8 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	t.SuspendGrants()
 	t.StartLockSurvey()
 	t.AppendAudit(catalog.AuditRestore, "", "", fmt.Sprintf("object_count=%d", t.Counters.Totals.ObjectCount))
-	if t.HasFormat5() {
-		t.DeleteRecord(schema.GroupTimersKey)
-		t.LimitRestoredDelays()
-	}
+	t.DeleteRecord(schema.GroupTimersKey)
+	t.LimitRestoredDelays()
 	if hasEntries {
 		t.markAllUnexamined()
 	}

@@ -48,7 +48,7 @@ func NewDoctorCommand(flags *base.Flags) *cobra.Command {
 			} else {
 				printFindings(command.OutOrStdout(), findings)
 				_, notes := report.CheckEncryption()
-				if !cluster.Credentials.GetConfig().HasCatalogFormat5() {
+				if !cluster.Credentials.GetConfig().HasCatalogFormat6() {
 					notes = append(notes, health.Finding{
 						Problem: "the upgrade has not ended, so the protections that need the new catalog format are off",
 						Action:  "once every server runs this release, run 'coset cluster end-upgrade' (docs/upgrading.md)",

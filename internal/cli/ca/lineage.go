@@ -27,7 +27,7 @@ func newSetLineageCommand(flags *issuerFlags) *cobra.Command {
 }
 
 func newEndUpgradeCommand(flags *issuerFlags) *cobra.Command {
-	return flags.newChangeCommand("end-upgrade", "Sign the end of the upgrade from release 0.4.0; once it is applied, no server can return to that release",
+	return flags.newChangeCommand("end-upgrade", "Sign the end of the upgrade from release 0.5.0; once it is applied, no server can return to that release",
 		cobra.NoArgs, func(issuer *provision.Issuer, _ []string) error { return issuer.EndUpgrade() })
 }
 

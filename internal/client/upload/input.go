@@ -34,9 +34,6 @@ type input struct {
 	head *buffer.Buffer
 	// isInHead is set if the whole stream is.
 	isInHead bool
-	// hash, unless nil, gets each byte the first time that readInto reads it. offset is the position of reader, and hashedBytes its maximum.
-	hash                io.Writer
-	offset, hashedBytes int64
 
 	seeker      io.ReadSeeker // nil if reader cannot seek
 	startOffset int64
@@ -156,10 +153,6 @@ func (in *input) readInto(ctx context.Context, destination []byte, mustStop func
 			return 0, in.recordFailure(err)
 		}
 	}
-	if in.offset += int64(length); in.hash != nil && in.offset > in.hashedBytes {
-		_, _ = in.hash.Write(destination[length-int(in.offset-in.hashedBytes) : length])
-		in.hashedBytes = in.offset
-	}
 	if in.seeker == nil && !in.isCopyDropped && length > 0 {
 		in.keepCopy(destination[:length])
 	}
@@ -189,22 +182,15 @@ func (in *input) releaseCopies() {
 	in.copies, in.copiedBytes = nil, 0
 }
 
-// setHash precedes the first read.
-func (in *input) setHash(hash io.Writer) {
-	if in.hash = hash; hash != nil {
-		in.readerAt = nil
-	}
-}
-
 func (in *input) canRewind() bool { return in.seeker != nil || !in.isCopyDropped }
 
 // rewind makes the input start again.
 func (in *input) rewind() error {
 	if !in.canRewind() {
-		return errors.New("the input stream cannot be read again before the cluster's upgrade has ended")
+		return errors.New("the input stream cannot be read again")
 	}
 	if in.seeker != nil {
-		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes, in.offset = in.seeker, false, false, 0, 0
+		in.reader, in.isAtEnd, in.isSequential, in.skippedBytes = in.seeker, false, false, 0
 		if _, err := in.seeker.Seek(in.startOffset, io.SeekStart); err != nil {
 			return fmt.Errorf("seek input to offset %d: %w", in.startOffset, err)
 		}
@@ -220,6 +206,6 @@ func (in *input) rewind() error {
 		in.reader = io.MultiReader(bytes.NewReader(consumed), in.reader)
 	}
 	in.releaseCopies()
-	in.isAtEnd, in.offset = false, 0
+	in.isAtEnd = false
 	return nil
 }

@@ -27,17 +27,6 @@ type ObjectRequest struct {
 	CommitVersion func(context.Context, catalog.CommitRequest) error
 }
 
-// canWriteExtents is false until the cluster's upgrade from release 0.4.0 has ended.
-func (u *Uploader) canWriteExtents(ctx context.Context) (bool, error) {
-	if u.credentials.GetConfig().HasCatalogFormat5() {
-		return true, nil
-	}
-	ctx, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
-	defer cancel()
-	clusterMap, err := u.catalog.GetMap(ctx)
-	return clusterMap.HasFormat5(), err
-}
-
 func (u *Uploader) newPieceReader(in *input) (*piece.Reader, error) {
 	config := u.credentials.GetConfig()
 	code, err := config.GetCode(config.Dimension)
@@ -67,12 +56,6 @@ func (u *Uploader) WriteObject(ctx context.Context, request ObjectRequest) error
 		_, _ = request.Hash.Write(in.head.GetBytes()[:in.sizeHint])
 	}
 	if in.isInHead || in.readerAt != nil && in.sizeHint <= segment.MaxPieceDataLength && request.Hash == nil {
-		return u.writeInput(ctx, in, request.WriteRequest)
-	}
-	if usesExtents, err := u.canWriteExtents(ctx); err != nil {
-		return err
-	} else if !usesExtents {
-		in.setHash(request.Hash)
 		return u.writeInput(ctx, in, request.WriteRequest)
 	}
 	return u.writePieces(ctx, in, request)

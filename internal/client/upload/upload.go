@@ -93,19 +93,7 @@ func (m *Upload) closeExtent() {
 // md5SizeLimit bytes, if that is positive. request.Commit is not used. admitData precedes the first read of the input.
 func (m *Upload) WritePart(ctx context.Context, request WriteRequest, md5SizeLimit int64, admitData func() error) (part *catalog.Part, err error) {
 	u := m.uploader
-	usesExtents, err := u.canWriteExtents(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if usesExtents {
-		part, err = m.appendPart(ctx, request, md5SizeLimit, admitData)
-	} else if err = admitData(); err == nil {
-		request.Commit = func(ctx context.Context, written catalog.WrittenSegment) (err error) {
-			part, err = u.catalog.RegisterPart(ctx, catalog.RegisterPartRequest{Key: m.reference.Key, Part: written})
-			return err
-		}
-		err = u.WriteSegment(ctx, request)
-	}
+	part, err = m.appendPart(ctx, request, md5SizeLimit, admitData)
 	if err != nil {
 		return nil, err
 	}

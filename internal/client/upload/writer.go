@@ -41,7 +41,7 @@ type WriteRequest struct {
 // key and randomness until the timeout passes without progress.
 //
 // A retry needs the input again. It seeks if it can, and otherwise replays a short stream from memory.
-// A long stream cannot be retried. It is a single segment only until the cluster's upgrade has ended.
+// A long stream cannot be retried, so WriteObject stores it in extents.
 func (u *Uploader) WriteSegment(ctx context.Context, request WriteRequest) error {
 	in, err := newInput(request.Input, request.SizeHint, u.Budget)
 	if err != nil {

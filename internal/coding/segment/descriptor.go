@@ -45,9 +45,6 @@ type Descriptor struct {
 	Scope Scope
 }
 
-// IsFromFormat5 reports whether release 0.4.0 cannot decode the descriptor.
-func (d Descriptor) IsFromFormat5() bool { return d.IsExtent || d.IsCopy || d.HasScope() }
-
 // ComputeID returns the ID of the segment. The label in the hash is the version of the share format.
 func (d Descriptor) ComputeID() ID {
 	label := "coset segment ID v1"

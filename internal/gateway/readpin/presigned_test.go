@@ -25,8 +25,6 @@ func (*laggingCatalog) StatBucket(context.Context, string) (coset.BucketInfo, er
 	return coset.BucketInfo{}, nil
 }
 
-func (*laggingCatalog) RequireKeyHistory(context.Context) error { return nil }
-
 func TestURLInUseSurvivesOutage(t *testing.T) {
 	presignedAt := time.Now().Add(-time.Hour).Truncate(time.Second)
 	newInfo := func(overwriteOffset time.Duration) coset.ObjectInfo {
@@ -36,7 +34,7 @@ func TestURLInUseSurvivesOutage(t *testing.T) {
 		catalog := new(laggingCatalog)
 		checker := NewChecker(catalog)
 		startRead := func() *Read {
-			read, err := checker.StartRead(t.Context(), "bucket", Pin{PresignedAt: presignedAt}, true)
+			read, err := checker.StartRead(t.Context(), "bucket", Pin{PresignedAt: presignedAt})
 			require.NoError(t, err)
 			return read
 		}

@@ -5,7 +5,6 @@ package readpin
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,7 +20,6 @@ import (
 type Catalog interface {
 	GetPosition(ctx context.Context, at time.Time) (coset.Position, error)
 	StatBucket(ctx context.Context, name string) (coset.BucketInfo, error)
-	RequireKeyHistory(ctx context.Context) error
 }
 
 // Pin is what a request shows about the version that its client expects.
@@ -57,26 +55,15 @@ func NewChecker(catalog Catalog) *Checker {
 type Read struct {
 	checker *Checker
 	pin     Pin
-	// historyErr is set if the catalog recorded no key history before the lookup.
-	historyErr error
 }
 
-// StartRead must precede the request's lookup in bucket. mayBePartial must be set if CheckRange may follow.
-func (c *Checker) StartRead(ctx context.Context, bucket string, pin Pin, mayBePartial bool) (*Read, error) {
+// StartRead must precede the request's lookup in bucket.
+func (c *Checker) StartRead(ctx context.Context, bucket string, pin Pin) (*Read, error) {
 	read := &Read{checker: c, pin: pin}
-	isPresigned := !pin.PresignedAt.IsZero()
-	if pin.HasVersionID || !mayBePartial && !isPresigned {
+	if pin.HasVersionID || pin.PresignedAt.IsZero() {
 		return read, nil
 	}
-	switch err := c.catalog.RequireKeyHistory(ctx); {
-	case errors.Is(err, coset.ErrPrecondition):
-		read.historyErr = err
-	case err != nil:
-		return nil, err
-	case isPresigned:
-		return read, c.waitForPinTime(ctx, bucket, pin.PresignedAt)
-	}
-	return read, nil
+	return read, c.waitForPinTime(ctx, bucket, pin.PresignedAt)
 }
 
 // NamesVersion reports whether the request can select no other version than version.
@@ -90,7 +77,7 @@ func (r *Read) CheckWhole(ctx context.Context, info coset.ObjectInfo) error {
 	if _, hasRegionVersion := parseRegion(r.pin.Region); hasRegionVersion {
 		return r.CheckRange(ctx, info)
 	}
-	if !r.pin.PresignedAt.IsZero() && !r.pin.HasVersionID && r.historyErr == nil {
+	if !r.pin.PresignedAt.IsZero() && !r.pin.HasVersionID {
 		// This stores the URL's position, so that the download can be resumed after an outage. The response does not depend on it.
 		ctx, cancel := context.WithTimeout(ctx, optionalQueryTimeout)
 		defer cancel()
@@ -106,9 +93,6 @@ func (r *Read) CheckRange(ctx context.Context, info coset.ObjectInfo) error {
 	}
 	if _, hasRegionVersion := parseRegion(r.pin.Region); hasRegionVersion {
 		return r.checker.refuseUnlessUnpinned(ctx, info.Bucket, "The key was overwritten while this file was open. Open it again")
-	}
-	if r.historyErr != nil {
-		return r.historyErr
 	}
 	if isPinned, err := r.isPinned(ctx, info); isPinned || err != nil {
 		return err

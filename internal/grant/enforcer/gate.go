@@ -28,7 +28,6 @@ const (
 // Catalog is the part of a catalogclient.Client that a Gate uses.
 type Catalog interface {
 	GetEvidence(ctx context.Context, request catalog.EvidenceRequest) (*grant.Evidence, error)
-	RequireFormat5(ctx context.Context, feature string) error
 }
 
 // approval is evidence whose signatures are valid and that covers its request.
@@ -151,11 +150,7 @@ func (g *Gate) fetchApproval(request catalog.EvidenceRequest, descriptor segment
 	askedAt := bootclock.Now()
 	ctx, cancel := context.WithTimeout(g.ctx, grant.LeaseDuration)
 	defer cancel()
-	err := g.catalog.RequireFormat5(ctx, "a prefix grant")
-	var evidence *grant.Evidence
-	if err == nil {
-		evidence, err = g.catalog.GetEvidence(ctx, request)
-	}
+	evidence, err := g.catalog.GetEvidence(ctx, request)
 	if code := errcode.GetCode(err); code == errcode.Permission || code == errcode.Precondition {
 		return errcode.New(errcode.Permission, "client %s has no grant for the segment in bucket %q: %v", request.Recipient, request.Bucket, err)
 	} else if err != nil {

@@ -31,8 +31,6 @@ func (c *fixedCatalog) GetEvidence(context.Context, catalog.EvidenceRequest) (*g
 	return c.evidence, nil
 }
 
-func (c *fixedCatalog) RequireFormat5(context.Context, string) error { return nil }
-
 // gateFixture has the segments of the keys A/x and AB/x.
 type gateFixture struct {
 	*testing.T

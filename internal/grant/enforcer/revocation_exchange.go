@@ -56,7 +56,7 @@ func (s *RevocationSet) FollowCatalog(ctx context.Context, client *catalogclient
 func (s *RevocationSet) copyRevocations(ctx context.Context, client *catalogclient.Client, sequence *uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	for client.GetCachedMap().HasFormat5() {
+	for client.GetCachedMap() != nil {
 		page, err := client.ListRevocations(ctx, *sequence)
 		if err != nil || len(page.Revocations) == 0 {
 			return err

@@ -60,10 +60,6 @@ func (s *Service) admitAppend(ctx context.Context, request *transport.Request, m
 		return store.AppendRequest{}, errcode.New(errcode.Invalid, "an append has mode %d and offset %d; the limits are %d and a share of %d bytes",
 			added.Mode, added.Offset, shareapi.AppendAndClose, int64(shareapi.MaxExtentShareLength))
 	}
-	// The client's map may be newer than this server's.
-	if err := s.options.GetMap().RequireFormat5("an extent"); err != nil {
-		return store.AppendRequest{}, errcode.New(errcode.Unavailable, "%v", err)
-	}
 	return store.AppendRequest{
 		Descriptor: &added.Descriptor, Offset: added.Offset, Data: request.Body, TakeData: request.TakeBody,
 		NeedsSync: added.Mode != shareapi.AppendWithoutSync, IsLast: added.Mode == shareapi.AppendAndClose,

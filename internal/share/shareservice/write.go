@@ -92,11 +92,6 @@ func (s *Service) admitWrite(ctx context.Context, request *transport.Request, mo
 	if err := s.authorizeRange(ctx, request.Peer, &write.Descriptor, write.Token, mode == store.WaitAsNeeded); err != nil {
 		return store.RangeWrite{}, err
 	}
-	if write.Descriptor.IsCopy {
-		if err := s.options.GetMap().RequireFormat5("a copy"); err != nil {
-			return store.RangeWrite{}, errcode.New(errcode.Unavailable, "%v", err)
-		}
-	}
 	if write.Descriptor.IsExtent {
 		return store.RangeWrite{}, errcode.New(errcode.Invalid, "the share of an extent takes appends only")
 	}

@@ -64,7 +64,7 @@ func NewLeader(options Options) *Leader {
 func (l *Leader) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	for !l.hasFormat5() {
+	for l.GetSummary() == nil {
 		if wait.Sleep(ctx, pollInterval) != nil {
 			return
 		}
@@ -89,11 +89,6 @@ func (l *Leader) Run(ctx context.Context) {
 	clear(r.keepers)
 	r.mutex.Unlock()
 	r.tasks.Wait()
-}
-
-func (l *Leader) hasFormat5() bool {
-	summary := l.GetSummary()
-	return summary != nil && summary.Map.HasFormat5()
 }
 
 // endDueLocks uses a command of its own, because a tick has no conflict keys and a withdrawn version may be current.

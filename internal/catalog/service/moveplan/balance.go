@@ -115,7 +115,7 @@ func (p *planner) planTransfer(zone int, source groupLoad, target topology.Group
 	largest := slices.MaxFunc(movable, func(a, b topology.Placement) int { return cmp.Compare(getSize(a), getSize(b)) })
 	partBytes, tolerance := min(bytes, p.getRoomBytes(target, nil)/2), bytes/toleranceDivisor
 	isWholeClose := len(whole) > 0 && (getError(whole[0]) <= tolerance || getSize(whole[0]) >= partBytes/2 && getSize(whole[0]) <= bytes)
-	if canSplit && !isWholeClose && partBytes > 0 && getSize(largest) > partBytes && p.Map.HasFormat5() && len(source.placements) < maxPlacementsPerGroup {
+	if canSplit && !isWholeClose && partBytes > 0 && getSize(largest) > partBytes && len(source.placements) < maxPlacementsPerGroup {
 		change := newChange(largest)
 		change.MovedPermille = int(max(1, float64(partBytes)/float64(getSize(largest))*1000))
 		return change

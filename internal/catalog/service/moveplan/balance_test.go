@@ -88,13 +88,6 @@ func TestSmallAddedGroupTakesWhatFits(t *testing.T) {
 	assert.InEpsilon(t, placementBytes/10, c.countGroupBytes(5), 0.02)
 }
 
-func TestNoPlacementSplitsBeforeTheUpgradeHasEnded(t *testing.T) {
-	c := newFilledCluster(5, 6)
-	c.Map.CatalogFormat = 0
-	c.requireBalanced(t)
-	assert.Zero(t, c.movedBytes)
-}
-
 func TestGroupWhoseFullestServerLacksSharesGivesDataAway(t *testing.T) {
 	planRelief := func(missingCount int, roomBytes, otherRoomBytes int64) int64 {
 		c := newFilledCluster(10, 10)

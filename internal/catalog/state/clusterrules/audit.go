@@ -15,7 +15,7 @@ import (
 // recordFormerVoters precedes a change of the voters.
 func (t *Rules) recordFormerVoters(newVoters []topology.ServerID) {
 	for _, voter := range t.Cluster.Map.Voters {
-		if t.HasFormat5() && !slices.Contains(newVoters, voter) {
+		if !slices.Contains(newVoters, voter) {
 			t.StoreRecord(schema.MakeFormerVoterKey(voter), t.Counters.Time)
 		}
 	}

@@ -35,7 +35,7 @@ func (t *Rules) parseClaims(certificatePEM []byte) *identity.Peer {
 		return nil
 	}
 	peer, err := identity.ParseClaims(chain[0])
-	if err != nil || peer.HasNarrowPermission() && !t.HasFormat5() {
+	if err != nil {
 		return nil
 	}
 	return peer
@@ -54,7 +54,7 @@ func (t *Rules) auditGrantChange(previous, next *identity.Peer) {
 		t.AppendAudit(catalog.AuditSetGrants, "", "", fmt.Sprintf("lab=%s added=%s removed=%s grants=%s",
 			next.Name, next.Grants.Subtract(earlier), earlier.Subtract(next.Grants), next.Grants))
 	}
-	if t.HasFormat5() && (len(next.TimedGrants) > 0 || previous != nil && len(previous.TimedGrants) > 0) &&
+	if (len(next.TimedGrants) > 0 || previous != nil && len(previous.TimedGrants) > 0) &&
 		(previous == nil || fmt.Sprint(previous.TimedGrants) != fmt.Sprint(next.TimedGrants)) {
 		t.AppendAudit(catalog.AuditSetGrants, "", "", fmt.Sprintf("lab=%s timed_grants=%v", next.Name, next.TimedGrants))
 	}

@@ -184,7 +184,7 @@ func (t *Rules) AddNames(request *catalog.AddNamesRequest) {
 
 // storeWrittenName stores the statement with which the request's writer has named the new segment id.
 func (t *Rules) storeWrittenName(id segment.ID, written *catalog.WrittenSegment) {
-	if len(written.NameProof) > 0 && t.HasFormat5() {
+	if len(written.NameProof) > 0 {
 		t.StoreRecord(schema.MakeSegmentNameKey(id), &grant.Name{Key: t.Request.Mutation.DescribeAccess().Key, Proof: written.NameProof})
 	}
 }

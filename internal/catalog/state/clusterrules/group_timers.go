@@ -6,7 +6,7 @@ import (
 )
 
 func (t *Rules) StoreGroupTimers(timers map[topology.GroupID]schema.GroupTimers) {
-	if timers != nil && t.HasFormat5() {
+	if timers != nil {
 		t.StoreRecord(schema.GroupTimersKey, timers)
 	}
 }

@@ -15,9 +15,6 @@ import (
 // The leader has verified that the machine has that share index.
 func (t *Rules) ChangeHolder(change *commands.HolderChange) error {
 	server, machine := change.Server, change.Machine
-	if err := t.Cluster.Map.RequireFormat5("a takeover"); err != nil {
-		return err
-	}
 	if _, exists := t.Config.GetAddress(server); !exists || machine != server && (machine.Group != server.Group || t.Config.FindSpare(machine) == nil) {
 		return errcode.New(errcode.NotFound, "the configuration has no machine %s for %s", machine, server)
 	}

@@ -23,7 +23,7 @@ func (t *Rules) ChangePlacement(change *commands.PlacementChange) error {
 	case change.Replaces != 0 && (replaced == nil || replaced.Successor != 0):
 		return errcode.New(errcode.Stale, "placement %d has already been replaced", change.Replaces)
 	}
-	if change.MovedPermille != 0 && replaced != nil && t.HasFormat5() {
+	if change.MovedPermille != 0 && replaced != nil {
 		t.setSuccessor(change.Replaces, t.addPlacement(replaced.Groups).ID)
 		t.EditCluster().Map.FindPlacement(change.Replaces).Split = &topology.PlacementSplit{
 			Groups: change.Groups, ShareBytes: t.GetPlacementTotals(change.Replaces).ShareBytes * int64(change.MovedPermille) / 1000,

@@ -15,9 +15,6 @@ import (
 
 // RequestRenewal starts a round for an operator.
 func (t *Rules) RequestRenewal(request *keyrenewal.RoundRequest) error {
-	if err := t.Cluster.Map.RequireFormat5("the renewal of shares"); err != nil {
-		return err
-	}
 	if err := t.checkShareCounts(); err != nil {
 		return err
 	}
@@ -103,7 +100,7 @@ func (t *Rules) AdvanceRenewal() {
 	if t.Cluster.Renewal.IsRunning && !slices.ContainsFunc(t.Cluster.Map.Placements, hasWork) {
 		t.endRound()
 	}
-	if interval := t.Config.Timing.GetRenewalInterval(); t.HasFormat5() && interval > 0 && t.Counters.Clock-t.Cluster.Renewal.StartClock >= interval {
+	if interval := t.Config.Timing.GetRenewalInterval(); interval > 0 && t.Counters.Clock-t.Cluster.Renewal.StartClock >= interval {
 		t.startRound()
 	}
 }

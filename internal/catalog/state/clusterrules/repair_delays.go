@@ -23,12 +23,10 @@ func (t *Rules) storeDelayBudgets(budgets *schema.DelayBudgets) {
 // ChangeRepairLimits executes Mutation.SetRepairLimits.
 func (t *Rules) ChangeRepairLimits(limits topology.RepairLimits, setting catalog.RepairSetting) error {
 	current, pause, budgets := t.Cluster.Map.Repair, t.Counters.GetPauseBudget(), t.GetDelayBudgets()
-	switch {
-	case !t.HasFormat5():
-		setting = catalog.AllRepairSettings
-	case setting == catalog.RepairPause:
+	switch setting {
+	case catalog.RepairPause:
 		limits.BytesPerSecond = current.BytesPerSecond
-	case setting == catalog.RepairRate:
+	case catalog.RepairRate:
 		limits.Paused = current.Paused
 	}
 	changesRate := setting == catalog.RepairRate || limits.BytesPerSecond != current.BytesPerSecond
@@ -41,7 +39,7 @@ func (t *Rules) ChangeRepairLimits(limits topology.RepairLimits, setting catalog
 			return err
 		}
 	}
-	if changesRate && t.HasFormat5() {
+	if changesRate {
 		if !budgets.Limit.IsActive {
 			budgets.PermanentRate = current.BytesPerSecond
 		}
@@ -60,9 +58,6 @@ func (t *Rules) ChangeRepairLimits(limits topology.RepairLimits, setting catalog
 
 // chargeMaintenance precedes a change of a group's state by a request.
 func (t *Rules) chargeMaintenance(request *catalog.GroupStateRequest) error {
-	if !t.HasFormat5() {
-		return nil
-	}
 	budgets := t.GetDelayBudgets()
 	budget := budgets.Maintenance[request.Group]
 	if request.State != topology.GroupMaintenance || t.Request.IsBucketAdministrator {

@@ -26,33 +26,28 @@ type Command struct {
 	InitializeLegacy *Initialization `cbor:"4,keyasint,omitempty"`
 	// Tick advances the catalog time and runs a bounded number of due tasks.
 	Tick *time.Duration `cbor:"5,keyasint,omitempty"`
-	// GroupTimers may accompany Tick in format 5.
+	// GroupTimers may accompany Tick.
 	GroupTimers     map[topology.GroupID]schema.GroupTimers `cbor:"30,keyasint,omitempty"`
 	UpdateServers   *ServerUpdate                           `cbor:"6,keyasint,omitempty"`
 	ChangePlacement *PlacementChange                        `cbor:"7,keyasint,omitempty"`
 	UpdateLocations *LocationUpdate                         `cbor:"8,keyasint,omitempty"`
-	// InitializeFormat4 begins each term until the upgrade from release 0.4.0 has ended.
+	// InitializeFormat4 began each term of format 4, and is treated like InitializeLegacy.
 	InitializeFormat4 *Initialization   `cbor:"9,keyasint,omitempty"`
 	RecordLostCommits *LostCommitSurvey `cbor:"10,keyasint,omitempty"`
 	// RecordRecovery is in no log, so it is valid in every format; see consensus.Options.NewRecoveryCommand.
 	RecordRecovery *Recovery `cbor:"11,keyasint,omitempty"`
-	// InitializeFormat5 replaces it afterwards. A voter of that release stops at this unknown operation.
+	// InitializeFormat5 begins each term until the upgrade from release 0.5.0 has ended.
 	InitializeFormat5 *Initialization `cbor:"12,keyasint,omitempty"`
 	// InitializeFormat6 begins each term once the upgrade from release 0.5.0 has ended. A voter of that release stops at this unknown operation.
-	InitializeFormat6 *Initialization `cbor:"14,keyasint,omitempty"`
-	// MergeRevocations needs format 5.
-	MergeRevocations *RevocationSurvey `cbor:"90,keyasint,omitempty"`
-	// ChangeArbiters needs format 5.
-	ChangeArbiters *ArbiterChange `cbor:"13,keyasint,omitempty"`
-	// ChangeHolder needs format 5.
-	ChangeHolder *HolderChange `cbor:"100,keyasint,omitempty"`
+	InitializeFormat6 *Initialization   `cbor:"14,keyasint,omitempty"`
+	MergeRevocations  *RevocationSurvey `cbor:"90,keyasint,omitempty"`
+	ChangeArbiters    *ArbiterChange    `cbor:"13,keyasint,omitempty"`
+	ChangeHolder      *HolderChange     `cbor:"100,keyasint,omitempty"`
 	// ConfirmedTime is the median of the voters' wall clocks, or 0 if the leader has no recent one. Locks depend on no other time.
-	ConfirmedTime objectlock.Time `cbor:"110,keyasint,omitempty"`
-	// EndLocks and MergeLocks need format 5.
-	MergeLocks *LockSurvey       `cbor:"112,keyasint,omitempty"`
-	EndLocks   *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
-	// ExpireObjects needs format 5.
-	ExpireObjects *ExpiredObjects `cbor:"120,keyasint,omitempty"`
+	ConfirmedTime objectlock.Time   `cbor:"110,keyasint,omitempty"`
+	MergeLocks    *LockSurvey       `cbor:"112,keyasint,omitempty"`
+	EndLocks      *[]schema.LockEnd `cbor:"111,keyasint,omitempty"`
+	ExpireObjects *ExpiredObjects   `cbor:"120,keyasint,omitempty"`
 }
 
 // Recovery describes a rebuild of the catalog from its surviving voters.
@@ -74,7 +69,7 @@ type Request struct {
 	ShareLength int64 `cbor:"5,keyasint,omitempty"`
 	// IsLeaderConfig is set if the mutation applies a configuration under which the leader already runs.
 	IsLeaderConfig bool `cbor:"6,keyasint,omitempty"`
-	// Person is that of catalog.WithPerson. It needs format 5.
+	// Person is that of catalog.WithPerson.
 	Person string `cbor:"90,keyasint,omitempty"`
 }
 
@@ -92,10 +87,7 @@ func NewInitializeCommand(initialization *Initialization) *Command {
 	if initialization.FormatVersion >= 6 {
 		return &Command{InitializeFormat6: initialization}
 	}
-	if initialization.FormatVersion >= 5 {
-		return &Command{InitializeFormat5: initialization}
-	}
-	return &Command{InitializeFormat4: initialization}
+	return &Command{InitializeFormat5: initialization}
 }
 
 // ServerUpdate changes the liveness and disks of some groups, and the voters.
@@ -130,7 +122,7 @@ type PlacementChange struct {
 	Groups   []topology.GroupID
 	// FormerSuccessor is the current successor of Replaces, or 0. It keeps the segments that have moved to it.
 	FormerSuccessor topology.PlacementID `cbor:",omitempty"`
-	// MovedPermille, if not 0, moves only that part of the bytes of Replaces. It needs format 5; see topology.PlacementSplit.
+	// MovedPermille, if not 0, moves only that part of the bytes of Replaces. See topology.PlacementSplit.
 	MovedPermille int `cbor:",omitempty"`
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func (t *Rules) hasChangeLimits() bool {
-	return t.HasFormat5() && t.Request.Mutation.Limits != catalog.ChangeLimits{}
+	return t.Request.Mutation.Limits != catalog.ChangeLimits{}
 }
 
 // checkUnchangedSince refuses the request if the last change of subject, at changedAt, may have followed it.

@@ -8,9 +8,6 @@ import (
 
 // appendChange adds to the change log of bucket, which the caller stores. It reads no record.
 func (t *Rules) appendChange(bucket *schema.BucketRecord, kind changelog.Kind, key string, object *schema.ObjectRecord) {
-	if !t.HasFormat5() {
-		return
-	}
 	if object.Lock.IsWithdrawn {
 		kind = changelog.Delete // Listings omit the version too.
 	}

@@ -12,7 +12,7 @@ import (
 
 // checkExpiryRules applies catalog.ConfigureBucketRequest.IfExpiryRules.
 func (t *Rules) checkExpiryRules(bucket *schema.BucketRecord, expected *catalog.ExpiryRules) error {
-	if expected == nil || !t.HasFormat5() {
+	if expected == nil {
 		return nil
 	}
 	stored, _ := t.GetExpiryRules(bucket.Name) // The bucket exists.
@@ -24,9 +24,7 @@ func (t *Rules) checkExpiryRules(bucket *schema.BucketRecord, expected *catalog.
 
 // configureLifecycle stores the rules and the document of a request for which ChangesLifecycle holds. The caller stores bucket.
 func (t *Rules) configureLifecycle(bucket *schema.BucketRecord, request *catalog.ConfigureBucketRequest) {
-	if bucket.LifecycleDocument = request.LifecycleDocument; !t.HasFormat5() {
-		return
-	}
+	bucket.LifecycleDocument = request.LifecycleDocument
 	stored, _ := t.GetExpiryRules(bucket.Name) // The bucket exists.
 	if request.ExpiryRules != nil {
 		stored.Rules = *request.ExpiryRules

@@ -64,7 +64,7 @@ func (t *Rules) logLock(bucket *schema.BucketRecord, key string, object *schema.
 
 // StartLockSurvey follows a restore. One of a backup from during a survey continues that.
 func (t *Rules) StartLockSurvey() {
-	if logState := t.GetLockLogState(); t.HasFormat5() && !logState.NeedsSurvey {
+	if logState := t.GetLockLogState(); !logState.NeedsSurvey {
 		logState.NeedsSurvey, logState.MergedSequence = true, logState.LastSequence
 		t.StoreRecord(schema.LockLogStateKey, &logState)
 	}

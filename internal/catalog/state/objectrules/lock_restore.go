@@ -86,7 +86,7 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 
 // isReinserted reports whether due would erase a version that mergeVersion has inserted since its retirement.
 func (t *Rules) isReinserted(due *schema.Task) bool {
-	if !t.Cluster.WasRestored || !t.HasFormat5() || due.Key == "" {
+	if !t.Cluster.WasRestored || due.Key == "" {
 		return false
 	}
 	entry := t.findVersionEntry(due.Bucket, due.Key, new(catalog.GetTag(due.Segment)))

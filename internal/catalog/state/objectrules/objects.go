@@ -183,7 +183,7 @@ func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteT
 	case object == nil:
 		t.AppendAudit(catalog.AuditDelete, bucket.Name, target.Key, "")
 	case target.IfMatch != nil && *target.IfMatch != catalog.GetTag(object.Head),
-		target.IfTags != nil && *target.IfTags != object.GetTagsID() && t.HasFormat5():
+		target.IfTags != nil && *target.IfTags != object.GetTagsID():
 		return catalog.DeletePreconditionFailed, nil
 	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, object):
 		return catalog.DeleteWouldEndMove, nil

@@ -44,7 +44,7 @@ type purgeStep struct {
 
 func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	bucket, err := t.GetPurgeableBucket(request.Bucket, t.Request.IsBucketAdministrator)
-	if errcode.GetCode(err) == errcode.BucketNotFound && t.HasFormat5() {
+	if errcode.GetCode(err) == errcode.BucketNotFound {
 		// The tombstone must cover a later bucket of that name. ListPurged reports that the bucket is absent.
 		bucket = &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Bucket}, IsDeleted: true}
 	} else if err != nil {

@@ -42,12 +42,12 @@ func (t *Rules) removePurgeMarker(bucket *schema.BucketRecord, key string) {
 
 // checkNotPurged applies condition.IfNotPurged.
 func (t *Rules) checkNotPurged(bucket *schema.BucketRecord, key string, condition catalog.Condition) error {
-	if t.HasFormat5() && condition.IgnoresPurgesUntil > t.Counters.Time {
+	if condition.IgnoresPurgesUntil > t.Counters.Time {
 		return errcode.New(errcode.Invalid, "the limit %s of the ignored purges is after the catalog's time %s; pass a past time",
 			condition.IgnoresPurgesUntil.ToTime().Format(time.RFC3339), t.Counters.Time.ToTime().Format(time.RFC3339))
 	}
 	for _, kind := range queries.PurgeMarkerKinds {
-		if marker := t.FindPurgeRequest(bucket, key, kind); marker != nil && (!t.HasFormat5() || marker.ModifiedAt > condition.IgnoresPurgesUntil) {
+		if marker := t.FindPurgeRequest(bucket, key, kind); marker != nil && marker.ModifiedAt > condition.IgnoresPurgesUntil {
 			return errcode.New(errcode.Precondition, "key %q was purged at %s", key, marker.ModifiedAt.ToTime().Format(time.RFC3339))
 		}
 	}
@@ -63,9 +63,6 @@ func (t *Rules) recordRecentPurge(bucket *schema.BucketRecord) {
 }
 
 func (t *Rules) storePurgeTombstone(request *catalog.PurgeRequest) {
-	if !t.HasFormat5() {
-		return
-	}
 	prefix := request.Key
 	if !request.IsPrefix {
 		prefix += queries.KeyTerminator

@@ -22,9 +22,6 @@ func (t *Rules) countPendingMoves(object *schema.ObjectRecord) int {
 
 // recordSelfMove sets the PendingMoveCount of object. A copy onto itself keeps that of previous, because moves can overlap.
 func (t *Rules) recordSelfMove(previous, object *schema.ObjectRecord, condition catalog.Condition) {
-	if !t.HasFormat5() {
-		return
-	}
 	if condition.MayStartMove || condition.KeepsContents {
 		object.PendingMoveCount = t.countPendingMoves(previous)
 	}

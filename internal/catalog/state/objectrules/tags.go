@@ -64,7 +64,7 @@ func newTagsChangedError(key string) error {
 
 // checkSourceTags applies catalog.Condition.SourceTags to the version of key that a rewrite or a move replaces.
 func (t *Rules) checkSourceTags(key string, source *schema.ObjectRecord, condition catalog.Condition) error {
-	if t.HasFormat5() && source.GetTagsID() != condition.SourceTags {
+	if source.GetTagsID() != condition.SourceTags {
 		return newTagsChangedError(key)
 	}
 	return nil

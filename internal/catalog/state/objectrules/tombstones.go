@@ -40,9 +40,6 @@ func (t *Rules) takeTombstone(hash schema.NameHash) schema.Tombstone {
 
 // storeTombstone records a change of name that leaves no current version. removed is the version that was current, or nil.
 func (t *Rules) storeTombstone(bucket, name string, removed *schema.ObjectRecord) {
-	if !t.HasFormat5() {
-		return
-	}
 	hash := schema.HashName(bucket, name)
 	stored := t.takeTombstone(hash)
 	if stored.ChangedAt = t.Counters.Position; removed != nil {
@@ -55,9 +52,6 @@ func (t *Rules) storeTombstone(bucket, name string, removed *schema.ObjectRecord
 
 // recordCurrentVersion sets the history of object, which becomes the current version of key in place of previous, which may be nil.
 func (t *Rules) recordCurrentVersion(bucket, key string, previous, object *schema.ObjectRecord) {
-	if !t.HasFormat5() {
-		return
-	}
 	object.ChangedAt = t.Counters.Position
 	if previous != nil {
 		object.History = catalog.KeyHistory{OtherVersionUntil: t.Counters.Position, HasPredecessor: true}
@@ -73,9 +67,6 @@ func (t *Rules) recordCurrentVersion(bucket, key string, previous, object *schem
 
 // recordWrittenVersion is recordCurrentVersion for a new version whose condition has held.
 func (t *Rules) recordWrittenVersion(bucket, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) {
-	if !t.HasFormat5() {
-		return
-	}
 	t.recordCurrentVersion(bucket, key, previous, object)
 	object.History.WriterSession = condition.WriterSession
 	if condition.KeepsContents && condition.IfMatch != nil && previous.Size == object.Size {
@@ -85,11 +76,9 @@ func (t *Rules) recordWrittenVersion(bucket, key string, previous, object *schem
 
 // renewCurrentVersion counts as a change of key for an acknowledged request that leaves current in place.
 func (t *Rules) renewCurrentVersion(bucket, key string, current *schema.ObjectRecord) {
-	if t.HasFormat5() {
-		current.History = t.GetKeyHistory(current)
-		current.ChangedAt = t.Counters.Position
-		t.StoreRecord(schema.MakeObjectKey(bucket, key), current)
-	}
+	current.History = t.GetKeyHistory(current)
+	current.ChangedAt = t.Counters.Position
+	t.StoreRecord(schema.MakeObjectKey(bucket, key), current)
 }
 
 // ExpireTombstones drops the oldest tombstones, and returns what is left of budget.

@@ -42,14 +42,14 @@ func (t *Rules) ConfigureBucket(request *catalog.ConfigureBucketRequest) error {
 	if request.ChangesLifecycle() {
 		t.configureLifecycle(bucket, request)
 	}
-	if request.ExpiryRules != nil && t.HasFormat5() {
+	if request.ExpiryRules != nil {
 		changes = append(changes, fmt.Sprint("expiry_rule_count=", len(*request.ExpiryRules)))
 	}
 	if request.CORS != nil {
 		t.StoreRecord(schema.MakeNameKey(schema.TableCORS, bucket.Name), request.CORS)
 		changes = append(changes, fmt.Sprint("cors_rule_count=", len(request.CORS.Rules)))
 	}
-	if request.HasUnpinnedRanges != nil && t.HasFormat5() {
+	if request.HasUnpinnedRanges != nil {
 		bucket.HasUnpinnedRanges, changes = *request.HasUnpinnedRanges, append(changes, fmt.Sprint("unpinned_ranges=", *request.HasUnpinnedRanges))
 	}
 	if request.DefaultRetention != nil {

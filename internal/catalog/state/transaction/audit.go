@@ -10,7 +10,7 @@ import (
 func (t *Transaction) AppendAudit(action catalog.AuditAction, bucket, key, detail string) {
 	caller := queries.CatalogCaller
 	if t.Request != nil {
-		if caller = t.Request.Caller; t.Request.Person != "" && t.HasFormat5() {
+		if caller = t.Request.Caller; t.Request.Person != "" {
 			caller = catalog.FormatCaller(caller, t.Request.Person)
 		}
 	}

@@ -46,10 +46,6 @@ func (t *Transaction) EditCluster() *schema.ClusterRecord {
 // stores or returns depends on it. It ignores ClusterRecord.FormatVersion, which a leader of that release also raises.
 func (t *Transaction) HasFormat6() bool { return t.Cluster.Map.HasFormat6() }
 
-// HasFormat5 reports whether no voter of release 0.4.0 applies the command. Every difference from that release in what a command
-// stores or returns depends on it. It ignores ClusterRecord.FormatVersion, which a leader of that release also raises.
-func (t *Transaction) HasFormat5() bool { return t.Cluster.Map.HasFormat5() }
-
 func (t *Transaction) SetRefusal(err error) {
 	t.Result.Code, t.Result.Message = errcode.GetCode(err), err.Error()
 }
