@@ -51,7 +51,7 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 			{"collector of two lanes", "two words", func(j *repair.Job) { j.Plan.Collectors[0] = j.Plan.Collectors[1] }},
 			{"processing node of two lanes", "two words", func(j *repair.Job) { j.Plan.Processors[0] = j.Plan.Processors[1] }},
 			{"processing node that collects another lane", "two words", func(j *repair.Job) { j.Plan.Collectors[0] = j.Plan.Processors[1] }},
-			{"no collector", "upgrade has ended", func(j *repair.Job) { j.Plan.Collectors = nil }},
+			{"no collector", "0 lanes", func(j *repair.Job) { j.Plan.Collectors = nil }},
 			{"forwarded lanes", "forwarded", func(j *repair.Job) { j.Plan.IsForwarded = true }},
 			{"more lanes than slots", "6 lanes", func(j *repair.Job) { j.Plan.Collectors = append(j.Plan.Collectors, getServer(0, 0)) }},
 			{"lanes without data", "5 lanes for 0", func(j *repair.Job) {

@@ -278,7 +278,7 @@ func TestConnectionLimitEvictsOnlyIdleConnections(t *testing.T) {
 func TestProtocolViolationsCloseConnection(t *testing.T) {
 	f := newFixture(t, transport.ServerOptions{})
 	oversized := []byte{1, 0, 0, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0x7f}
-	for _, protocols := range [][]string{{"coset/2"}, {"coset/0"}, nil} {
+	for _, protocols := range [][]string{{"coset/3"}, {"coset/0"}, nil} {
 		rawConn, err := f.Dial(t.Context(), serverID, "")
 		require.NoError(t, err)
 		require.NoError(t, rawConn.SetDeadline(time.Now().Add(testTimeout)))

@@ -16,7 +16,7 @@ import (
 
 const upgradeStep = "a server of release 0.5.0 cannot join it; upgrade that server"
 
-var previousProtocols = []string{"coset/2", "coset/1"}
+var previousProtocols = []string{"coset/3", "coset/1"}
 
 // callAsPreviousRelease sends an empty echo request, and returns the code and the text of the reply.
 func (f *fixture) callAsPreviousRelease(t *testing.T, credentials *identity.Credentials) (errcode.Code, string) {
