@@ -51,7 +51,7 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	if from.Lock.IsWithdrawn {
+	if !from.Lock.IsUsable() {
 		return ObjectInfo{}, objectlock.NewWithdrawnCopyError(from.Key)
 	}
 	info, err := c.shareSegments(ctx, source, bucket, key, options)

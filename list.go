@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 )
 
 // Stat describes the current version of key, from the catalog and without verification.
@@ -55,12 +56,34 @@ func (c *Client) List(ctx context.Context, bucket string, options ListOptions) (
 		if response, err = callCatalog(ctx, c, c.cluster.Catalog.List, request); err != nil {
 			return ListPage{}, err
 		}
-		response.Objects = slices.DeleteFunc(response.Objects, func(object catalog.ListedObject) bool { return object.Lock.IsWithdrawn })
+		if err := c.omitWithdrawn(ctx, bucket, response); err != nil {
+			return ListPage{}, err
+		}
 	}
 	objects := convertSlice(response.Objects, func(object catalog.ListedObject) ObjectInfo {
 		return newObjectInfo(bucket, object.Key, object.VersionSummary)
 	})
 	return ListPage{Objects: objects, Prefixes: response.CommonPrefixes, Truncated: response.IsTruncated, NextStartAfter: response.NextStartAfter}, nil
+}
+
+// omitWithdrawn removes from page the withdrawn versions that the catalog has left in it, and the common prefixes that have no others.
+func (c *Client) omitWithdrawn(ctx context.Context, bucket string, page *catalog.ListResponse) error {
+	page.Objects = slices.DeleteFunc(page.Objects, func(object catalog.ListedObject) bool { return !object.Lock.Permits(objectlock.UseInListing, false) })
+	var prefixes []string
+	for _, prefix := range page.CommonPrefixes {
+		if slices.Contains(page.UnverifiedPrefixes, prefix) {
+			contents, err := c.List(ctx, bucket, ListOptions{Prefix: prefix, Limit: 1})
+			if err != nil {
+				return err
+			}
+			if len(contents.Objects) == 0 {
+				continue
+			}
+		}
+		prefixes = append(prefixes, prefix)
+	}
+	page.CommonPrefixes = prefixes
+	return nil
 }
 
 // ListAll iterates over the objects whose key starts with prefix, in byte order, one page in memory

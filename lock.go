@@ -40,6 +40,15 @@ type Lock struct {
 // String describes the retention and the legal hold.
 func (l Lock) String() string { return l.toCatalog().String() }
 
+// IsUsable is false for a withdrawn version. Like a purged one, that is no condition, source or result of a comparison, and no listing
+// or undelete has it.
+func (l Lock) IsUsable() bool { return l.toCatalog().Permits(objectlock.UseAsSource, false) }
+
+// IsReadable reports whether a caller with or without the bucket's admin grant may read the version.
+func (l Lock) IsReadable(isAdministrator bool) bool {
+	return l.toCatalog().Permits(objectlock.UseForRead, isAdministrator)
+}
+
 // DefaultRetention gives a Retention to each new version of a bucket whose write names none. The zero value gives none.
 type DefaultRetention struct {
 	Mode LockMode

@@ -191,6 +191,9 @@ func (c *Client) ListReduced(ctx context.Context, bucket, prefix string) iter.Se
 			if err == nil {
 				page, err = callCatalog(ctx, c, c.cluster.Catalog.ListReduced, request)
 			}
+			if err == nil {
+				err = c.omitWithdrawn(ctx, bucket, page)
+			}
 			if err != nil {
 				yield(ObjectInfo{}, err)
 				return

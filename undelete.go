@@ -21,6 +21,10 @@ func (c *Client) SelectVersion(ctx context.Context, history []VersionInfo, optio
 		return nil, false, nil
 	}
 	selected, isDestroyed = selectListedVersion(history, options.AsOf)
+	if selected != nil && !selected.Lock.IsUsable() {
+		// The results are those of a purge without a lock, which leaves no history.
+		return nil, !options.AsOf.IsZero(), nil
+	}
 	if options.AsOf.IsZero() {
 		isDestroyed, err = c.hasDestroyedSuccessor(ctx, history)
 	}

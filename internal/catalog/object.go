@@ -210,6 +210,9 @@ type ListResponse struct {
 	CommonPrefixes []string
 	IsTruncated    bool
 	NextStartAfter string // StartAfter of the next page, if IsTruncated
+	// A page omits only a limited number of withdrawn versions, and none before format 6. It has the others in Objects.
+	// UnverifiedPrefixes holds those of CommonPrefixes that may have only withdrawn versions.
+	UnverifiedPrefixes []string `cbor:",omitempty"`
 }
 
 // Bucket is a namespace of keys.

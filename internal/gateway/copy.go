@@ -77,7 +77,7 @@ func (g *Gateway) openCopySource(r *request, isPartial bool) (*copySource, error
 	} else if err != nil {
 		return nil, err
 	}
-	if source.GetInfo().Lock.IsWithdrawn {
+	if !source.GetInfo().Lock.IsUsable() {
 		_ = source.Close()
 		return nil, s3error.AccessDenied.Errorf("The source was purged, and only its lock keeps this version. A copy would make it readable again.")
 	}

@@ -16,7 +16,7 @@ var errNotLockable = s3error.InvalidRequest.Errorf("The bucket has no Object Loc
 
 // checkNotWithdrawn applies the catalog's rule for the admin grant to the key pair, because the catalog sees only the gateway's certificate.
 func (r *request) checkNotWithdrawn(info coset.ObjectInfo) error {
-	if info.Lock.IsWithdrawn && !r.pair.IsAllowed(auth.Admin, info.Bucket, info.Key) {
+	if !info.Lock.IsReadable(r.pair.IsAllowed(auth.Admin, info.Bucket, info.Key)) {
 		return s3error.AccessDenied.Errorf("The key was purged, and only its lock keeps this version. Reading or tagging it needs the admin action.")
 	}
 	return nil

@@ -181,7 +181,7 @@ func (s *search) listEntries(ctx context.Context, cursor coset.Cursor) error {
 	}
 	if s.IncludesKeptVersions {
 		for version, err := range s.client.ListAllVersions(ctx, s.Bucket, s.Prefix) {
-			if err := add(version.ObjectInfo, !version.DeleteMarker && !version.Alias && !version.Lock.IsWithdrawn, err); err != nil {
+			if err := add(version.ObjectInfo, !version.DeleteMarker && !version.Alias && version.Lock.IsUsable(), err); err != nil {
 				return err
 			}
 		}
@@ -259,7 +259,7 @@ func (s *search) readEntry(ctx context.Context, candidate *entry) (*entry, error
 	options := coset.PinOptions{LookupOptions: coset.LookupOptions{Version: s.getName(candidate.Match).version, MetadataOnly: true}}
 	version, err := s.client.PinVersion(ctx, s.Bucket, candidate.Key, options)
 	if errors.Is(err, coset.ErrPermission) {
-		if info, statErr := s.client.StatVersion(ctx, s.Bucket, candidate.Key, options.Version); statErr == nil && info.Lock.IsWithdrawn {
+		if info, statErr := s.client.StatVersion(ctx, s.Bucket, candidate.Key, options.Version); statErr == nil && !info.Lock.IsUsable() {
 			err = coset.ErrNotFound
 		}
 	}
@@ -267,7 +267,7 @@ func (s *search) readEntry(ctx context.Context, candidate *entry) (*entry, error
 		return nil, err
 	}
 	defer version.Close()
-	if version.GetInfo().Lock.IsWithdrawn {
+	if !version.GetInfo().Lock.IsUsable() {
 		return nil, coset.ErrNotFound
 	}
 	read := candidate.withVersion(newMatch(version.GetInfo()))

@@ -14,9 +14,16 @@ import (
 
 // List returns one page of a bucket's keys.
 func (c *Client) List(ctx context.Context, request catalog.ListRequest) (*catalog.ListResponse, error) {
-	return queryFullPage(ctx, c, catalog.ListEndpoint, &request, newObjectFormat(request.Limit), func(page *catalog.ListResponse, limit int) {
+	var unverifiedPrefixes []string
+	page, err := queryFullPage(ctx, c, catalog.ListEndpoint, &request, newObjectFormat(request.Limit), func(page *catalog.ListResponse, limit int) {
+		unverifiedPrefixes = append(unverifiedPrefixes, page.UnverifiedPrefixes...)
 		request.StartAfter, request.Limit = page.NextStartAfter, limit
 	})
+	if err != nil {
+		return nil, err
+	}
+	page.UnverifiedPrefixes = append(page.UnverifiedPrefixes, unverifiedPrefixes...)
+	return page, nil
 }
 
 func newObjectFormat(limit int) pageFormat[catalog.ListResponse, string, catalog.ListedObject] {
@@ -30,8 +37,12 @@ func newObjectFormat(limit int) pageFormat[catalog.ListResponse, string, catalog
 		setContents: func(page *catalog.ListResponse, from contents) {
 			page.Objects, page.CommonPrefixes, page.IsTruncated = from.entries, from.commonPrefixes, from.isTruncated
 		},
-		completePage: func(page *catalog.ListResponse, merged contents, _ []*catalog.ListResponse) bool {
+		completePage: func(page *catalog.ListResponse, merged contents, answers []*catalog.ListResponse) bool {
 			page.NextStartAfter = merged.lastName
+			// One voter's doubt suffices, because it only costs a listing of the prefix.
+			for _, answer := range answers {
+				page.UnverifiedPrefixes = append(page.UnverifiedPrefixes, answer.UnverifiedPrefixes...)
+			}
 			return true
 		},
 	}

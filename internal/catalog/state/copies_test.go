@@ -18,7 +18,10 @@ import (
 
 // listSources returns the segments that hold the bytes of the current version of key.
 func (h *harness) listSources(key string) []segment.ID {
-	object := h.FindObject(testBucket, key)
+	return h.listVersionSources(h.FindObject(testBucket, key))
+}
+
+func (h *harness) listVersionSources(object *schema.ObjectRecord) []segment.ID {
 	if object.PartList == 0 {
 		return []segment.ID{object.Head}
 	}
@@ -26,12 +29,16 @@ func (h *harness) listSources(key string) []segment.ID {
 }
 
 func (h *harness) makeCopy(from, to string, isMoved bool) catalog.Mutation {
-	original, mutation := h.FindObject(testBucket, from), makeCommit(to, h.newSegment(0))
+	return h.makeVersionCopy(from, h.FindObject(testBucket, from), to, isMoved)
+}
+
+func (h *harness) makeVersionCopy(from string, original *schema.ObjectRecord, to string, isMoved bool) catalog.Mutation {
+	mutation := makeCommit(to, h.newSegment(0))
 	request := mutation.Commit
 	request.Head.Record.Descriptor.IsSigned, request.Head.Record.Descriptor.IsCopy = true, true
 	request.Original = &catalog.Original{Key: from, Version: catalog.GetTag(original.Head), IsMoved: isMoved}
 	request.Manifest = &catalog.ManifestSummary{Size: original.Size}
-	for _, id := range h.listSources(from) {
+	for _, id := range h.listVersionSources(original) {
 		request.Manifest.Sources = append(request.Manifest.Sources, catalog.SourceUse{ID: id})
 	}
 	return mutation

@@ -3,14 +3,22 @@ package objectrules
 import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 )
 
 // appendChange adds to the change log of bucket, which the caller stores. It reads no record.
 func (t *Rules) appendChange(bucket *schema.BucketRecord, kind changelog.Kind, key string, object *schema.ObjectRecord) {
-	if object.Lock.IsWithdrawn {
-		kind = changelog.Delete // Listings omit the version too.
+	switch {
+	case object.Lock.Permits(objectlock.UseInListing, false):
+		t.storeChange(bucket, kind, key, object)
+	case !t.HasFormat6():
+		t.storeChange(bucket, changelog.Delete, key, object)
 	}
+}
+
+// storeChange is appendChange for any version. The withdrawal of one is its last change, so a later watcher does not learn its key.
+func (t *Rules) storeChange(bucket *schema.BucketRecord, kind changelog.Kind, key string, object *schema.ObjectRecord) {
 	bounds := &bucket.Changes
 	if bounds.End++; bounds.End == bounds.Start+1 {
 		t.scheduleChangeTrim(bucket)

@@ -42,7 +42,7 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	if err := t.checkSourceTags(from.Key, original, request.Condition); err != nil && from.IsMoved {
 		return nil, err
 	}
-	if original.Lock.IsWithdrawn {
+	if !original.Lock.Permits(objectlock.UseAsSource, false) {
 		return nil, objectlock.NewWithdrawnCopyError(from.Key)
 	}
 	sources := slices.Collect(t.ScanListedSegments(original.PartList))

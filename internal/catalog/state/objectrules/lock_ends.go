@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -87,8 +88,13 @@ func (t *Rules) purgeWithdrawnVersion(bucket *schema.BucketRecord, entry *schema
 	t.destroyVersion(bucket, entry, catalog.AuditPurge)
 	t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
 	t.promoteNewestVersion(bucket, entry.Key, entry)
+	t.purgeLastMarker(bucket, entry.Key)
+}
+
+// purgeLastMarker follows the destruction of a withdrawn version. It destroys the delete marker that hid it, if key has no other entry.
+func (t *Rules) purgeLastMarker(bucket *schema.BucketRecord, key string) {
 	var newest []*schema.HistoryRecord
-	for _, remaining := range t.ScanHistory(bucket.Name, entry.Key) {
+	for _, remaining := range t.ScanHistory(bucket.Name, key) {
 		newest = append(newest, remaining)
 		if len(newest) == 2 {
 			break
@@ -128,7 +134,7 @@ func (s *purgeStep) listReadableCopies() (copies []catalog.SharedSegment) {
 		if _, isListed := readableUsers[source.ID]; !isListed {
 			readableUsers[source.ID] = slices.DeleteFunc(s.holders.ListUsers(s.bucket.Name, source.ID), func(user queries.Reference) bool {
 				entry := s.findVersionEntry(s.bucket.Name, user.Key, new(catalog.GetTag(user.Head)))
-				return entry == nil || entry.Object.Lock.IsWithdrawn
+				return entry == nil || !entry.Object.Lock.Permits(objectlock.UseForRead, false)
 			})
 		}
 		for _, user := range readableUsers[source.ID] {

@@ -19,8 +19,19 @@ func (t *Rules) isLocked(object *schema.ObjectRecord) bool {
 	return object != nil && object.Lock.IsActive(t.ConfirmedTime)
 }
 
-// destroyVersion destroys a history entry, or the current version if entry has no Sequence, unless it is locked. The caller stores bucket.
+// needsPurge reports whether the segments of object, which may be nil, get no retention. A reader could continue during one.
+func (t *Rules) needsPurge(object *schema.ObjectRecord) bool {
+	return object != nil && object.Lock.IsWithdrawn && t.HasFormat6()
+}
+
+// destroyVersion destroys a history entry, or the current version if entry has no Sequence, unless it is locked. Whatever action
+// destroys a withdrawn version purges it. The caller stores bucket.
 func (t *Rules) destroyVersion(bucket *schema.BucketRecord, entry *schema.HistoryRecord, action catalog.AuditAction) (isDestroyed bool) {
+	if t.needsPurge(entry.Object) && !t.isPurging {
+		action = catalog.AuditPurge
+		t.isPurging = true
+		defer func() { t.isPurging = false }()
+	}
 	switch {
 	case t.isLocked(entry.Object):
 		return false
@@ -96,7 +107,7 @@ func (t *Rules) storeLock(bucket *schema.BucketRecord, entry *schema.HistoryReco
 	entry.Object.Lock = lock
 	if t.logLock(bucket, entry.Key, entry.Object); entry.Sequence == 0 {
 		if t.StoreRecord(schema.MakeObjectKey(bucket.Name, entry.Key), entry.Object); lock.IsWithdrawn && !previous.IsWithdrawn {
-			t.appendChange(bucket, changelog.Delete, entry.Key, entry.Object)
+			t.storeChange(bucket, changelog.Delete, entry.Key, entry.Object)
 		}
 	} else {
 		t.StoreRecord(schema.MakeHistoryKey(bucket.Name, entry.Key, entry.Sequence), entry)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -96,7 +97,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	case previous == nil:
 		t.removePurgeMarker(bucket, key)
 	case isKept(bucket, previous):
-		if t.keepObject(bucket, key, previous); previous.Lock.IsWithdrawn {
+		if t.keepObject(bucket, key, previous); !previous.Lock.Permits(objectlock.UseAsCondition, false) {
 			t.removePurgeMarker(bucket, key)
 		}
 	default:
@@ -174,6 +175,9 @@ func (t *Rules) DeleteObjects(request *catalog.DeleteRequest) error {
 // deleteObject also returns the delete marker that it adds in a versioned bucket.
 func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteTarget) (catalog.DeleteOutcome, *catalog.VersionSummary) {
 	object := t.FindObject(bucket.Name, target.Key)
+	if target.IfMatch != nil {
+		object = t.SelectUsable(object, objectlock.UseAsCondition)
+	}
 	if object == nil && target.IfMatch == nil {
 		t.storeTombstone(bucket.Name, target.Key, nil) // An earlier write of the key may still be on its way.
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
@@ -54,6 +55,8 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
 	step.isSourceCounted = map[segment.ID]bool{}
 	step.holders = t.NewHolderSearch(t.limitWork(queries.MaxHolderEntryCount))
+	defer step.holders.Close()
+	firstAuditSequence := t.Counters.AuditSequence
 	if len(request.Cursor) > 0 {
 		tables = tables[max(0, bytes.IndexByte(tables, request.Cursor[0])):]
 	}
@@ -67,6 +70,10 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 		t.storeBucket(bucket)
 	}
 	t.storePurgeTombstone(request)
+	if len(request.Cursor) == 0 && t.Counters.AuditSequence == firstAuditSequence && t.HasFormat6() {
+		// The tombstone makes sync refuse the selected keys, so even a purge without a match is a change.
+		t.AppendAudit(catalog.AuditPurge, request.Bucket, request.Key, fmt.Sprintf("unmatched prefix=%t", request.IsPrefix))
+	}
 	step.response.Shared, t.Result.Purge = step.listReadableCopies(), &step.response
 	if locked := step.response.Locked; len(locked) > 0 && !request.AcceptsLocks {
 		t.SetRefusal(objectlock.NewLockedError("its purge for now; repeat the purge with an upgraded client", locked[0].Key, locked[0].Version, locked[0].Lock))
@@ -208,4 +215,65 @@ func (t *Rules) ConfirmErasure(request *catalog.ConfirmErasureRequest) error {
 		t.AppendAudit(catalog.AuditConfirmErasure, request.Bucket, key, fmt.Sprint("segment_count=", counts[key]))
 	}
 	return nil
+}
+
+// addPurgeMarker, markUnmatchedPurge and removePurgeMarker leave it to the caller to store bucket.
+func (t *Rules) addPurgeMarker(bucket *schema.BucketRecord, key string) {
+	t.recordRecentPurge(bucket)
+	if t.FindPurgeMarker(bucket, key, catalog.PurgeMarker) == nil {
+		t.storePurgeMarker(bucket, key, catalog.PurgeMarker)
+	}
+}
+
+// markUnmatchedPurge gives key a marker if it has none.
+func (t *Rules) markUnmatchedPurge(bucket *schema.BucketRecord, key string) {
+	if !slices.ContainsFunc(queries.PurgeMarkerKinds, func(kind catalog.Tag) bool { return t.FindPurgeMarker(bucket, key, kind) != nil }) {
+		t.storePurgeMarker(bucket, key, catalog.UnmatchedPurgeMarker)
+	}
+}
+
+func (t *Rules) storePurgeMarker(bucket *schema.BucketRecord, key string, kind catalog.Tag) {
+	t.removePurgeMarker(bucket, key)
+	t.StoreRecord(schema.MakePurgeMarkerKey(bucket.Name, key, kind), t.Counters.Time)
+	bucket.PurgedKeyCount++
+}
+
+func (t *Rules) removePurgeMarker(bucket *schema.BucketRecord, key string) {
+	for _, kind := range queries.PurgeMarkerKinds {
+		if t.FindPurgeMarker(bucket, key, kind) != nil {
+			t.DeleteRecord(schema.MakePurgeMarkerKey(bucket.Name, key, kind))
+			bucket.PurgedKeyCount--
+		}
+	}
+}
+
+// checkNotPurged applies condition.IfNotPurged.
+func (t *Rules) checkNotPurged(bucket *schema.BucketRecord, key string, condition catalog.Condition) error {
+	if condition.IgnoresPurgesUntil > t.Counters.Time {
+		return errcode.New(errcode.Invalid, "the limit %s of the ignored purges is after the catalog's time %s; pass a past time",
+			condition.IgnoresPurgesUntil.ToTime().Format(time.RFC3339), t.Counters.Time.ToTime().Format(time.RFC3339))
+	}
+	for _, kind := range queries.PurgeMarkerKinds {
+		if marker := t.FindPurgeRequest(bucket, key, kind); marker != nil && marker.ModifiedAt > condition.IgnoresPurgesUntil {
+			return errcode.New(errcode.Precondition, "key %q was purged at %s", key, marker.ModifiedAt.ToTime().Format(time.RFC3339))
+		}
+	}
+	return nil
+}
+
+// recordRecentPurge leaves it to the caller to store bucket.
+func (t *Rules) recordRecentPurge(bucket *schema.BucketRecord) {
+	if bucket.LastPurgeRetainedUntil <= t.Counters.Clock {
+		bucket.RecentPurgesStartedAt = t.Counters.Time
+	}
+	bucket.LastPurgeRetainedUntil = t.Counters.Clock + t.Config.Timing.Retention
+}
+
+func (t *Rules) storePurgeTombstone(request *catalog.PurgeRequest) {
+	prefix := request.Key
+	if !request.IsPrefix {
+		prefix += queries.KeyTerminator
+	}
+	t.StoreRecord(schema.MakePurgeTombstoneKey(request.Bucket, prefix), &schema.PurgeTombstone{Position: t.Counters.Position, Time: t.Counters.Time})
+	t.Counters.LastPurgePosition = t.Counters.Position
 }

@@ -14,7 +14,11 @@ import (
 //
 // The catalog cannot compare contents, so in a write-once or versioned bucket only an administrator's claim of a rewrite counts.
 func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) error {
-	err := checkCondition(bucket, key, previous, condition)
+	compared := previous
+	if !isRewrite(condition) {
+		compared = t.SelectUsable(previous, objectlock.UseAsCondition)
+	}
+	err := checkCondition(bucket, key, compared, condition)
 	if err == nil && condition.IfNotPurged {
 		err = t.checkNotPurged(bucket, key, condition)
 	}
@@ -35,7 +39,7 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 		return err
 	case denial != nil:
 		return denial
-	case t.isLocked(previous) || previous.Lock.IsWithdrawn:
+	case t.isLocked(previous) || !previous.Lock.Permits(objectlock.UseAsSource, false):
 		return objectlock.NewLockedError("a rewrite", key, catalog.GetTag(previous.Head), previous.Lock)
 	case object.Size != previous.Size:
 		return errcode.New(errcode.Invalid, "the rewrite of key %q has %d bytes; expected %d", key, object.Size, previous.Size)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -24,7 +25,7 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	switch {
 	case object == nil || catalog.GetTag(object.Head) != request.Version:
 		return errcode.New(errcode.Precondition, "key %q no longer has the version %x", request.Key, request.Version)
-	case object.Lock.IsWithdrawn && !t.Request.IsBucketAdministrator:
+	case !object.Lock.Permits(objectlock.UseForTagging, t.Request.IsBucketAdministrator):
 		return catalog.NewWithdrawnError(bucket.Name, request.Key)
 	case request.IfTags != nil && *request.IfTags != object.GetTagsID():
 		return newTagsChangedError(request.Key)
@@ -44,6 +45,7 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	}
 	if object.HasTags() {
 		t.trackBackupChange(bucket.Name, object.ModifiedAt, -1)
+		t.isPurging = t.needsPurge(object)
 		t.retireSegments(bucket.Name, request.Key, object.Tags, 0)
 	}
 	object.Tags, object.TagsChangedAt = tags, t.Counters.Position

@@ -115,6 +115,11 @@ func (t *Rules) deleteVersion(bucket *schema.BucketRecord, target catalog.Delete
 		t.destroyAliases(bucket, target.Key, entry.Object.Aliases)
 	}
 	t.promoteNewestVersion(bucket, target.Key, entry)
+	if t.needsPurge(entry.Object) {
+		// Neither record may keep the key's name until the former end of the lock.
+		t.DeleteRecord((&schema.LockEnd{DueAt: summary.Lock.Until, Version: summary.ID}).MakeKey())
+		t.purgeLastMarker(bucket, target.Key)
+	}
 	return catalog.DeleteSucceeded, &summary
 }
 
@@ -133,7 +138,7 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 		return errcode.New(errcode.Precondition, "the latest entry of key %q is no longer %x", request.Key, request.IfLatest.ID)
 	}
 	current, entry := t.ResolveVersion(bucket.Name, request.Key, request.Version)
-	if current != nil {
+	if t.SelectUsable(current, objectlock.UseInUndelete) != nil {
 		if err := checkUndeleteCondition(bucket, request, current); err != nil {
 			return err
 		}
@@ -141,11 +146,11 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 		t.Result.Version = new(current.GetSummary())
 		return nil
 	}
-	if entry == nil || entry.Object == nil {
+	if entry == nil || t.SelectUsable(entry.Object, objectlock.UseInUndelete) == nil {
 		return catalog.NewVersionLookupError(errcode.NotFound, bucket.Name, request.Key, &request.Version)
 	}
 	previous := t.FindObject(bucket.Name, request.Key)
-	if err := checkUndeleteCondition(bucket, request, previous); err != nil {
+	if err := checkUndeleteCondition(bucket, request, t.SelectUsable(previous, objectlock.UseAsCondition)); err != nil {
 		return err
 	}
 	t.removeHistoryEntry(bucket, entry)

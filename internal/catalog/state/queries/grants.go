@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -107,7 +108,7 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 			slices.Contains(slices.Collect(v.ScanListedSegments(partList)), id))
 	}
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
-	if object := v.FindObject(reference.Bucket, key); object != nil && !object.Lock.IsWithdrawn && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
+	if object := v.FindObject(reference.Bucket, key); object != nil && object.Lock.Permits(objectlock.UseUnderGrant, false) && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
 		return true
 	}
 	allowsRead := func(head segment.ID, partList uint64) bool {
@@ -122,7 +123,7 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 		}
 	}
 	for object := range v.scanRecentlyUsedKeptVersions(reference, retention) {
-		if object != nil && !object.Lock.IsWithdrawn && allowsRead(object.Head, object.PartList) {
+		if object != nil && object.Lock.Permits(objectlock.UseUnderGrant, false) && allowsRead(object.Head, object.PartList) {
 			return true
 		}
 	}
@@ -141,7 +142,7 @@ func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func
 		version, ids := catalog.UnnamedVersion{Key: schema.GetObjectName(request.Bucket, recordKey)}, []segment.ID{object.Head}
 		ids = slices.AppendSeq(ids, v.ScanListedSegments(object.PartList)) // Tags always have the statement of their writer.
 		for _, id := range ids {
-			if !v.HasName(id, version.Key, isNamed) {
+			if v.SelectUsable(object, objectlock.UseUnderGrant) != nil && !v.HasName(id, version.Key, isNamed) {
 				version.Segments = append(version.Segments, v.RequireSegment(id).Record)
 				version.IsCopy = version.IsCopy || v.RequireSegment(object.Head).Record.Descriptor.IsCopy
 			}

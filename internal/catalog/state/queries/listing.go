@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/topology"
@@ -24,10 +25,14 @@ type listing[Record any] struct {
 	getName        func(key []byte, record *Record) string
 	addRecord      func(name string, record *Record)
 	endsWithRecord bool
+	// isOmitted, if set, selects the records that are neither an entry nor the cause of a common prefix. After maxPageReadCount
+	// of them, the page has such a record like any other, and unverifiedPrefixes has its common prefix.
+	isOmitted func(*Record) bool
 
-	commonPrefixes []string
-	isTruncated    bool
-	lastName       string
+	unverifiedPrefixes []string
+	commonPrefixes     []string
+	isTruncated        bool
+	lastName           string
 }
 
 func (l *listing[Record]) fillPage(v *View) {
@@ -41,13 +46,24 @@ func (l *listing[Record]) fillPage(v *View) {
 	}
 	remainingCount := clampLimit(l.request.Limit, catalog.MaxListLimit)
 	v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
-		for l.isTruncated = iterator.First(); l.isTruncated && remainingCount > 0; remainingCount-- {
+		omittedCount := 0
+		for l.isTruncated = iterator.First(); l.isTruncated && remainingCount > 0; {
 			var record Record
 			if !v.decodeRecord(lower, iterator.Value(), &record) {
 				return
 			}
+			isOmitted := l.isOmitted != nil && l.isOmitted(&record)
+			if isOmitted && omittedCount < maxPageReadCount {
+				omittedCount++
+				l.isTruncated = iterator.Next()
+				continue
+			}
+			remainingCount--
 			l.lastName = l.getName(iterator.Key(), &record)
 			commonPrefix := findCommonPrefix(l.request, l.lastName)
+			if isOmitted && commonPrefix != "" {
+				l.unverifiedPrefixes = append(l.unverifiedPrefixes, commonPrefix)
+			}
 			if l.endsWithRecord = commonPrefix == ""; l.endsWithRecord {
 				l.addRecord(l.lastName, &record)
 				l.isTruncated = iterator.Next()
@@ -86,8 +102,10 @@ func (v *View) ListObjects(request *catalog.ListRequest) (*catalog.ListResponse,
 		addRecord: func(name string, object *schema.ObjectRecord) {
 			response.Objects = append(response.Objects, catalog.ListedObject{Key: name, VersionSummary: object.GetSummary()})
 		},
+		isOmitted: func(object *schema.ObjectRecord) bool { return v.SelectUsable(object, objectlock.UseInListing) == nil },
 	}
 	objects.fillPage(v)
+	response.UnverifiedPrefixes = objects.unverifiedPrefixes
 	response.CommonPrefixes, response.IsTruncated, response.NextStartAfter = objects.commonPrefixes, objects.isTruncated, objects.lastName
 	return response, nil
 }

@@ -43,3 +43,18 @@ func (v *View) ListLockLog(selected objectlock.LogRange) (*objectlock.LogPage, e
 func (v *View) NeedsLockSurvey(clusterMap *topology.Map) bool {
 	return clusterMap.HasProtectedShares && v.GetLockLogState().NeedsSurvey
 }
+
+// SelectUsable returns object, which may be nil, or nil if its lock does not permit use. Before format 6 it always returns object,
+// because a voter of release 0.5.0 must give the same result.
+func (v *View) SelectUsable(object *schema.ObjectRecord, use objectlock.Use) *schema.ObjectRecord {
+	if object != nil && !object.Lock.Permits(use, false) && v.hasFormat6() {
+		return nil
+	}
+	return object
+}
+
+// hasFormat6 reads the cluster record until it has that format, which it then keeps.
+func (v *View) hasFormat6() bool {
+	v.isFormat6Known = v.isFormat6Known || v.GetCluster().Map.HasFormat6()
+	return v.isFormat6Known
+}

@@ -37,7 +37,7 @@ func (v *View) LookupVersionAs(request *catalog.LookupRequest, isAdministrator b
 	if object == nil {
 		return v.lookUpDeleteMarker(request, entry)
 	}
-	if object.Lock.IsWithdrawn && !isAdministrator && request.Purpose.GetKind() != catalog.LookupForSummary {
+	if !object.Lock.Permits(objectlock.UseForRead, isAdministrator) && request.Purpose.GetKind() != catalog.LookupForSummary {
 		return nil, catalog.NewWithdrawnError(request.Bucket, request.Key)
 	}
 	version := &catalog.Version{VersionSummary: object.GetSummary()}

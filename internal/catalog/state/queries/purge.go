@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -77,6 +78,7 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 	}
 	page := new(catalog.PurgedPage)
 	search := v.NewHolderSearch(MaxHolderEntryCount)
+	defer search.Close()
 	firstReadCount := v.Work.ReadCount
 	lower, upper := getPageRange(schema.TablePurged, request)
 	for key, record := range ScanRecords[schema.PurgedRecord](v, lower, upper) {
@@ -176,7 +178,8 @@ func (v *View) FindPurgeRequest(bucket *schema.BucketRecord, key string, kind ca
 		findPurge = v.FindLastPurge
 	}
 	purge := findPurge(bucket.Name, key)
-	if purge.Position == 0 || v.FindObject(bucket.Name, key) != nil || v.FindTombstone(schema.HashName(bucket.Name, key)).LastVersionUntil > purge.Position {
+	if purge.Position == 0 || v.SelectUsable(v.FindObject(bucket.Name, key), objectlock.UseAsCondition) != nil ||
+		v.FindTombstone(schema.HashName(bucket.Name, key)).LastVersionUntil > purge.Position {
 		return marker
 	}
 	return &catalog.VersionSummary{ID: kind, IsDeleteMarker: true, ModifiedAt: purge.Time}

@@ -24,8 +24,9 @@ type View struct {
 	// is slow because of deleted records, and stays so until the range is compacted.
 	SparseRange *KeyRange
 	Work        Work
-	// referenceCache is nil unless CacheReferences was called.
+	// referenceCache is nil unless cacheReferences was called.
 	referenceCache map[segment.ID][]Reference
+	isFormat6Known bool
 }
 
 // Work counts what a View has read. It is equal on voters of one release with equal states, so a query may end its page by it.
