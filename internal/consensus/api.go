@@ -105,6 +105,9 @@ type Status struct {
 	Membership   quorum.Membership
 	// Progress has one element for each other member on the leader, and none elsewhere.
 	Progress []Progress
+	// JoiningServers is set on the leader. It lists the servers of the learners that make progress, the most advanced first,
+	// and then those that have just answered an invitation.
+	JoiningServers []topology.ServerID
 	// SlowVoters have had much longer delays than the others for some seconds, as most voters see it.
 	SlowVoters []quorum.MemberID
 }

@@ -70,10 +70,13 @@ func (n *node) applyMessages(messages []*raftpb.Message) error {
 	return storage.DeleteEntries(n.database.DB, truncation)
 }
 
-// applyThroughCheckpoints applies entries, and ends a batch at each checkpoint or backup marker in order to read the state there.
+// applyThroughCheckpoints applies entries, and ends a batch at each checkpoint, backup marker and change of the membership in order
+// to read the state there.
 func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftpb.Entry) (_ storage.Applied, results []pending.Result,
 	err error) {
-	endsBatch := func(entry *raftpb.Entry) bool { return isCheckpoint(entry) || n.digests.backups.isAwaited(entry) }
+	endsBatch := func(entry *raftpb.Entry) bool {
+		return isCheckpoint(entry) || n.digests.backups.isAwaited(entry) || entry.GetType() == raftpb.EntryConfChangeV2
+	}
 	for len(entries) > 0 && err == nil {
 		count := cmp.Or(slices.IndexFunc(entries, endsBatch)+1, len(entries))
 		var batchResults []pending.Result
@@ -82,10 +85,36 @@ func (n *node) applyThroughCheckpoints(applied storage.Applied, entries []*raftp
 		}
 		if err == nil {
 			n.digests.backups.takeSnapshots(entries[count-1], n.database.DB)
+			err = n.pinLearnerSnapshots(entries[count-1], applied.Membership)
 		}
 		entries, results = entries[count:], append(results, batchResults...)
 	}
 	return applied, results, err
+}
+
+// pinLearnerSnapshots runs after entry has been applied. It pins the state for a learner that entry adds, and releases the
+// snapshots of former learners.
+func (n *node) pinLearnerSnapshots(entry *raftpb.Entry, membership quorum.Membership) error {
+	if entry.GetType() != raftpb.EntryConfChangeV2 {
+		return nil
+	}
+	change, err := decodeMembershipChange(entry)
+	if err != nil {
+		return err
+	}
+	var added, others []quorum.MemberID
+	for _, learner := range membership.Learners {
+		if slices.ContainsFunc(change.GetChanges(), func(single *raftpb.ConfChangeSingle) bool { return single.GetNodeId() == uint64(learner) }) {
+			added = append(added, learner)
+		} else {
+			others = append(others, learner)
+		}
+	}
+	n.learnerSnapshots.RetainSnapshots(others)
+	for _, learner := range added {
+		n.learnerSnapshots.AddSnapshot(learner, storage.NewPinnedSnapshot(n.database.DB, entry.GetIndex()))
+	}
+	return nil
 }
 
 // applyEntries applies entries in one batch. After an error it returns previous.
@@ -118,10 +147,18 @@ func (n *node) applyEntries(previous storage.Applied, entries []*raftpb.Entry) (
 	return applied, results, nil
 }
 
-func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *storage.Applied) error {
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, error) {
 	change := new(raftpb.ConfChangeV2)
 	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
-		return fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
+		return nil, fmt.Errorf("decode membership change at index %d: %w", entry.GetIndex(), err)
+	}
+	return change, nil
+}
+
+func (n *node) applyMembershipChange(entry *raftpb.Entry, applied *storage.Applied) error {
+	change, err := decodeMembershipChange(entry)
+	if err != nil {
+		return err
 	}
 	return n.withLock(func() error {
 		if entry.GetIndex() <= n.restoredIndex {
@@ -139,6 +176,7 @@ func (n *node) planTruncationLocked() quorum.LogPosition {
 	if n.restoredIndex > appliedIndex {
 		return quorum.LogPosition{}
 	}
+	n.retention.PinnedIndexes = n.learnerSnapshots.ListIndexes()
 	index := n.retention.PlanTruncation(n.log.Truncated.Index, appliedIndex, n.getProgressLocked)
 	if index == 0 {
 		return quorum.LogPosition{}

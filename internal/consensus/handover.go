@@ -52,7 +52,7 @@ func (h *handoverHistory) mergeReport(report handoverReport) {
 func (n *node) handOverIfSlowLocked() {
 	pause := n.handovers.pause
 	if len(n.log.Applied.Membership.Learners) > 0 {
-		pause = 2 * maxHandoverPause // A handover restarts the learners' snapshots, which may be what slows the leader.
+		pause = 2 * maxHandoverPause // The learners' snapshots may be what slows the leader, and would slow its successor too.
 	}
 	slowSince := n.peers.slowSince[n.identity.Member]
 	minSlowDuration := min(time.Duration(n.options.Server.GetStats().ConnectionCount)*slowDurationPerConnection, maxHandoverPause)

@@ -3,10 +3,8 @@ package consensus
 import (
 	"context"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
@@ -16,71 +14,72 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-const (
-	// joinTimeoutFactor is the silence, in election timeouts, after which the leader and a joining member abort the join.
-	joinTimeoutFactor = 20
-	// maxLearnerLag is the number of entries by which a learner may trail when it is promoted.
-	maxLearnerLag = 1000
-)
+// rejoinPauseFactor is the pause after a failed rejoin, in election timeouts. A replacement of the voter can begin meanwhile.
+const rejoinPauseFactor = 10
 
 // ChangeVoters removes the voters on the servers in removed, and adds new ones on those in added. A server in both
 // rejoins under a new ID. The new members catch up as learners, and then one joint consensus makes the whole change.
-// Only the leader accepts the call, and runs one at a time. After an error the change may still complete.
+// Only the leader accepts the call. After an error the change may still complete, and its learners stay for another call,
+// which may be on another leader. A change that succeeds removes the learners that it did not need.
+// The error is a *JoinError if servers of added are its cause.
 func (h *Host) ChangeVoters(ctx context.Context, removed, added []topology.ServerID) error {
 	n, err := h.getNode()
 	if err != nil {
 		return err
 	}
-	for !n.membershipLock.TryLock() {
-		if err := wait.Sleep(ctx, n.options.TickInterval); err != nil {
-			return errcode.New(errcode.Unavailable, "another change of the catalog membership is in progress: %w", err)
-		}
+	defer n.registerChange(removed)()
+	if err := n.changeVoters(ctx, removed, added); err != nil {
+		return err
 	}
+	n.membershipLock.Lock()
 	defer n.membershipLock.Unlock()
-	return n.changeVoters(ctx, removed, added)
+	membership := n.getStatus().Membership
+	unused := slices.DeleteFunc(slices.Clone(membership.Learners), func(learner quorum.MemberID) bool {
+		return slices.Contains(quorum.ListServers(membership.Voters), learner.GetServer())
+	})
+	_ = n.removeLearners(ctx, unused) // After an error, removeAbandonedLearners removes them.
+	return nil
 }
 
+// registerChange keeps the voters on the servers in removed from starting a rejoin, until finish is called.
+func (n *node) registerChange(removed []topology.ServerID) (finish func()) {
+	addCount := func(difference int) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		for _, server := range removed {
+			n.changeCounts[server] += difference
+		}
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}
+
+// changeVoters may run concurrently with itself. It holds membershipLock only to commit entries, and never while it waits for a
+// new member, so that no server can delay the join of another.
 func (n *node) changeVoters(ctx context.Context, removed, added []topology.ServerID) error {
-	membership, err := n.settleMembership(ctx)
+	if _, err := n.planRemovals(ctx, removed, added); err != nil || len(removed)+len(added) == 0 {
+		return err
+	}
+	learners, err := n.prepareLearners(ctx, added)
 	if err != nil {
 		return err
 	}
-	// The signers of one change may leave in the next.
-	if !slices.Equal(removed, added) {
-		if err := n.extendLineage(ctx); err != nil {
-			return err
-		}
-	}
-	var changes []*raftpb.ConfChangeSingle
-	nextVoters := slices.Clone(added)
-	for _, voter := range membership.Voters {
-		switch server := voter.GetServer(); {
-		case slices.Contains(removed, server):
-			changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, voter))
-		case slices.Contains(added, server):
-			return errcode.New(errcode.Precondition, "%s is a catalog voter already", server)
-		default:
-			nextVoters = append(nextVoters, server)
-		}
-	}
-	if len(changes) != len(removed) {
-		return errcode.New(errcode.Precondition, "cannot remove %v: the catalog voters are %v", removed, membership.Voters)
-	}
-	if !n.options.allowsUnsafeVoterChanges && !quorum.IsSafeVoterChange(quorum.ListServers(membership.Voters), nextVoters) {
-		return errcode.New(errcode.Precondition, "the catalog voters %v would not survive the loss of a group plus 2 servers", nextVoters)
-	}
-	learners, err := n.addLearners(ctx, membership, added)
+	n.membershipLock.Lock()
+	defer n.membershipLock.Unlock()
+	changes, err := n.planRemovals(ctx, removed, added)
 	if err != nil {
 		return err
 	}
+	previous := n.getStatus().Membership
 	for _, learner := range learners {
+		if !slices.Contains(previous.Learners, learner) {
+			return errcode.New(errcode.Unavailable, "catalog member %s is no longer a learner", learner)
+		}
 		changes = append(changes, newChange(raftpb.ConfChangeAddNode, learner))
 	}
-	previousIndex := n.getStatus().Membership.Index
-	isChanged := func(m quorum.Membership) bool { return m.Index > previousIndex && !m.IsJoint() }
-	if len(changes) == 0 {
-		return nil
-	}
+	// A proposed change takes effect even if the caller cancels, so its remaining steps run too.
+	ctx = context.WithoutCancel(ctx)
+	isChanged := func(m quorum.Membership) bool { return m.Index > previous.Index && !m.IsJoint() }
 	if err := n.changeMembership(ctx, isChanged, changes...); err != nil {
 		return err
 	}
@@ -92,41 +91,39 @@ func (n *node) changeVoters(ctx context.Context, removed, added []topology.Serve
 	return nil
 }
 
-// addLearners starts a new member on each of servers, and returns once all of them follow the log closely.
-func (n *node) addLearners(ctx context.Context, membership quorum.Membership, servers []topology.ServerID) (learners []quorum.MemberID,
-	err error) {
-	// Each invitation creates a database anew, so a fixed timeout would never let a server with a slow disk join.
-	timeout := min(max(2*n.lastJoinDuration, joinTimeoutFactor/2*n.getElectionTimeout()), snapshotTimeoutFactor*n.getElectionTimeout())
-	startTime := time.Now()
-	joinContext, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	request := &joinRequest{ClusterID: n.identity.ClusterID, Membership: membership}
-	joinEndpoint.CallServers(joinContext, n.options.Client, servers, request,
-		func(server topology.ServerID, response *joinResponse, callErr error) bool {
-			if err = callErr; err != nil {
-				return false
-			}
-			if member := response.Member; member != quorum.NewMemberID(server, uint64(member)>>24) || membership.HasMember(member) {
-				err = errcode.New(errcode.Invalid, "%s chose the invalid catalog member ID %s", server, member)
-			}
-			learners = append(learners, response.Member)
-			return err == nil
-		})
-	if duration := time.Since(startTime); err == nil && len(servers) > 0 || duration >= timeout {
-		n.lastJoinDuration = duration
+// planRemovals checks a change against the present membership, and returns the removals of its voters.
+func (n *node) planRemovals(ctx context.Context, removed, added []topology.ServerID) (changes []*raftpb.ConfChangeSingle, err error) {
+	membership, err := n.settleMembership(ctx)
+	if err != nil {
+		return nil, err
 	}
-	for index := 0; index < len(learners) && err == nil; index++ {
-		isAdded := func(m quorum.Membership) bool { return m.HasMember(learners[index]) }
-		err = n.changeMembership(ctx, isAdded, newChange(raftpb.ConfChangeAddLearnerNode, learners[index]))
+	// The signers of one change may leave in the next.
+	if !slices.Equal(removed, added) {
+		if err := n.extendLineage(ctx); err != nil {
+			return nil, err
+		}
 	}
-	for index := 0; index < len(learners) && err == nil; index++ {
-		err = n.waitForLearner(ctx, learners[index])
+	nextVoters := slices.Clone(added)
+	for _, voter := range membership.Voters {
+		switch server := voter.GetServer(); {
+		case slices.Contains(removed, server):
+			changes = append(changes, newChange(raftpb.ConfChangeRemoveNode, voter))
+		case slices.Contains(added, server):
+			return nil, errcode.New(errcode.Precondition, "%s is a catalog voter already", server)
+		default:
+			nextVoters = append(nextVoters, server)
+		}
 	}
-	return learners, err
+	if len(changes) != len(removed) {
+		return nil, errcode.New(errcode.Precondition, "cannot remove %v: the catalog voters are %v", removed, membership.Voters)
+	}
+	if !n.options.allowsUnsafeVoterChanges && !quorum.IsSafeVoterChange(quorum.ListServers(membership.Voters), nextVoters) {
+		return nil, errcode.New(errcode.Precondition, "the catalog voters %v would not survive the loss of a group plus 2 servers", nextVoters)
+	}
+	return changes, nil
 }
 
-// settleMembership confirms the leadership, completes a joint membership, removes the learners of abandoned
-// replacements, and returns the result.
+// settleMembership confirms the leadership, waits until no change of the membership is incomplete, and returns the result.
 func (n *node) settleMembership(ctx context.Context) (membership quorum.Membership, err error) {
 	if err := n.withLock(n.checkLeaderLocked); err != nil {
 		return membership, err
@@ -134,20 +131,11 @@ func (n *node) settleMembership(ctx context.Context) (membership quorum.Membersh
 	if err := n.waitForReadIndex(ctx); err != nil {
 		return membership, err
 	}
-	for {
-		err := n.waitUntil(ctx, func() (bool, error) {
-			membership = n.log.Applied.Membership
-			return !membership.IsJoint(), n.checkLeaderLocked()
-		})
-		if err != nil || len(membership.Learners) == 0 {
-			return membership, err
-		}
-		learner := membership.Learners[0]
-		isRemoved := func(m quorum.Membership) bool { return !slices.Contains(m.Learners, learner) }
-		if err := n.changeMembership(ctx, isRemoved, newChange(raftpb.ConfChangeRemoveNode, learner)); err != nil {
-			return membership, err
-		}
-	}
+	err = n.waitUntil(ctx, func() (bool, error) {
+		membership = n.log.Applied.Membership
+		return !membership.IsJoint() && n.conflicts.MembershipIndex <= n.log.Applied.Position.Index, n.checkLeaderLocked()
+	})
+	return membership, err
 }
 
 func (n *node) checkLeaderLocked() error {
@@ -162,8 +150,9 @@ func newChange(changeType raftpb.ConfChangeType, member quorum.MemberID) *raftpb
 }
 
 // changeMembership proposes changes and waits until isDone holds. Raft uses joint consensus for more than one change.
+// The caller holds membershipLock. It waits even after ctx is cancelled, so that the next holder sees the result.
 func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membership) bool, changes ...*raftpb.ConfChangeSingle) error {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeoutFactor*n.getElectionTimeout())
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), joinTimeoutFactor*n.getElectionTimeout())
 	defer cancel()
 	err := n.withLock(func() error {
 		// A learner that an unapplied entry removes or promotes must not be changed again.
@@ -187,46 +176,12 @@ func (n *node) changeMembership(ctx context.Context, isDone func(quorum.Membersh
 	})
 }
 
-// waitForLearner returns once learner follows the log closely. A change of leader ends the wait, because the next
-// leader removes the learner. So does a learner that makes no progress: one whose disk blocks still answers heartbeats.
-func (n *node) waitForLearner(ctx context.Context, learner quorum.MemberID) error {
-	var term, position uint64
-	progressTime := time.Now()
-	for startTime := time.Now(); ctx.Err() == nil; {
-		var isCaughtUp bool
-		err := n.withLock(func() error {
-			if term == 0 {
-				term = n.term
-			}
-			if !n.isLeader || n.term != term {
-				return n.newNotLeaderError()
-			}
-			progress, _ := n.getProgressLocked(learner)
-			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLearnerLag >= n.log.Applied.Position.Index
-			if current := progress.Match + n.sentChunkCounts[learner]; current != position {
-				position, progressTime = current, time.Now()
-			}
-			if stall := time.Since(progressTime); stall > snapshotTimeoutFactor*n.getElectionTimeout() {
-				return errcode.New(errcode.Unavailable, "catalog learner %s has made no progress for %s", learner, stall.Round(time.Second))
-			}
-			if silence := min(n.contacts.GetSilence(learner), time.Since(startTime)); silence > joinTimeoutFactor*n.getElectionTimeout() {
-				return errcode.New(errcode.Unavailable, "catalog learner %s has been silent for %s", learner, silence.Round(time.Second))
-			}
-			return nil
-		})
-		if isCaughtUp || err != nil {
-			return err
-		}
-		if wait.Sleep(n.ctx, n.options.TickInterval/5) != nil {
-			return n.getStopError()
-		}
-	}
-	return errcode.New(errcode.Unavailable, "wait for catalog learner %s: %w", learner, ctx.Err())
-}
-
 // repairMembership runs periodically on the leader. It removes abandoned learners, and makes each silent voter rejoin
 // whose server reports that its state is gone or rolled back.
 func (n *node) repairMembership() {
+	if err := n.removeAbandonedLearners(); err != nil {
+		n.logger.Warn("cannot remove a catalog learner yet", "error", err)
+	}
 	status := n.getStatus()
 	var silentServers []topology.ServerID
 	for _, progress := range status.Progress {
@@ -234,34 +189,32 @@ func (n *node) repairMembership() {
 			silentServers = append(silentServers, progress.Member.GetServer())
 		}
 	}
-	var lostServers []topology.ServerID
 	n.probeServers(silentServers, new(probeRequest), func(server topology.ServerID, answer *gate.MemberState) bool {
 		if answer.IsRolledBack || !slices.Contains(status.Membership.Voters, answer.Member) {
-			lostServers = append(lostServers, server)
+			n.startRejoin(server, status.Membership)
 		}
 		return true
 	})
-	if len(lostServers) == 0 && len(status.Membership.Learners) == 0 {
+}
+
+// startRejoin gives the voter on server a new member in the background, unless another change removes that voter.
+// probed is the membership in which the server was found to have lost its state.
+func (n *node) startRejoin(server topology.ServerID, probed quorum.Membership) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.changeCounts[server] > 0 || !slices.Equal(n.log.Applied.Membership.Voters, probed.Voters) {
 		return
 	}
-	if !n.membershipLock.TryLock() {
-		return
-	}
-	defer n.membershipLock.Unlock()
-	if n.getStatus().Membership.Index != status.Membership.Index {
-		return // The answers may be from before another change.
-	}
-	// One server that cannot join must not hold up the others for good, so a failure is followed by single attempts. Another
-	// attempt for all would make each server start its member again, and fail at the first that is still busy with the last one.
-	batches := [][]topology.ServerID{lostServers}
-	if n.hasFailedRejoin && len(lostServers) > 1 {
-		batches = slices.Collect(slices.Chunk(lostServers, 1))
-	}
-	n.hasFailedRejoin = false
-	for _, batch := range batches {
-		if err := n.changeVoters(n.ctx, batch, batch); err != nil {
-			n.logger.Warn("catalog voters cannot rejoin yet", "servers", batch, "error", err)
-			n.hasFailedRejoin = true
+	n.changeCounts[server]++
+	n.spawnLocked(func() error {
+		servers := []topology.ServerID{server}
+		if err := n.changeVoters(n.ctx, servers, servers); err != nil {
+			n.logger.Warn("a catalog voter cannot rejoin yet", "server", server, "error", err)
+			_ = wait.Sleep(n.ctx, rejoinPauseFactor*n.getElectionTimeout())
 		}
-	}
+		return n.withLock(func() error {
+			n.changeCounts[server]--
+			return nil
+		})
+	})
 }

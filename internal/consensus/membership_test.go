@@ -100,7 +100,7 @@ func (c *testCluster) blockSnapshots(index int) (unblock func()) {
 	return func() { close(unblocked) }
 }
 
-func TestNewLeaderRemovesTheLearnersOfItsPredecessor(t *testing.T) {
+func TestNewLeaderRemovesALearnerThatNoChangeNeeds(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		c := startCluster(t)
 		defer c.blockSnapshots(10)()
@@ -110,7 +110,7 @@ func TestNewLeaderRemovesTheLearnersOfItsPredecessor(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Len(t, host.GetStatus().Membership.Learners, 1)
 		c.crash(leader)
-		time.Sleep(10 * time.Second)
+		time.Sleep(35 * time.Second)
 		require.Empty(t, c.getStatus(c.waitForLeader()).Membership.Learners)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/consensus/gate"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/raftadapter"
+	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/transport"
@@ -22,7 +23,7 @@ var (
 	joinEndpoint     = transport.Endpoint[joinRequest, joinResponse]{Method: 0x302, Priority: transport.Interactive}
 	pollEndpoint     = transport.Endpoint[struct{}, peerReport]{Method: 0x304, Priority: transport.Interactive}
 	signEndpoint     = transport.Endpoint[uint64, signResponse]{Method: 0x309, Priority: transport.Interactive}
-	snapshotEndpoint = transport.Endpoint[snapshotRequest, struct{}]{Method: 0x303, Priority: transport.Bulk}
+	snapshotEndpoint = transport.Endpoint[snapshotRequest, storage.SnapshotProgress]{Method: 0x303, Priority: transport.Bulk}
 )
 
 // sendMessages never blocks. Raft tolerates the loss of any message.

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/consensus/gate"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // runMonitor passes the gate and then does the periodic work of a member.
@@ -28,7 +30,7 @@ func (n *node) runMonitor() error {
 		case isLeader:
 			n.repairMembership()
 		case !hasState:
-			if timeSinceLeaderContact > joinTimeoutFactor*n.getElectionTimeout() {
+			if timeSinceLeaderContact > 4*n.getElectionTimeout() && !n.isListedByOthers() && timeSinceLeaderContact > unusedMemberFactor*n.getElectionTimeout() {
 				err = errRemoved
 			}
 		case hasInviters || timeSinceLeaderContact > 4*n.getElectionTimeout():
@@ -54,4 +56,19 @@ func (n *node) probeWithoutLeader() error {
 		return err
 	}
 	return n.withLock(func() error { n.observeAnswersLocked(answers); return nil })
+}
+
+// isListedByOthers reports whether a member that has no state yet is in the membership of another. It also learns newer
+// memberships, because the next leader may have joined after this member's invitation.
+func (n *node) isListedByOthers() (isListed bool) {
+	n.probeServers(quorum.ListServers(n.getKnownMembership().Voters), new(probeRequest), func(server topology.ServerID, answer *gate.MemberState) bool {
+		if n.isValidAnswer(server, answer) && answer.Membership.HasMember(n.identity.Member) {
+			n.mutex.Lock()
+			defer n.mutex.Unlock()
+			n.learnMembershipLocked(answer.Membership)
+			isListed = true
+		}
+		return true
+	})
+	return isListed
 }

@@ -41,6 +41,8 @@ type node struct {
 	database     *storage.Database
 	receiver     storage.SnapshotReceiver
 	lineageStore *lineagestore.Store
+	// learnerSnapshots changes only under applyLock.
+	learnerSnapshots storage.LearnerSnapshots
 	// bootID tells this run of the member from earlier ones.
 	bootID uint64
 	// isNewCatalog is set if the member has just been created from a bootstrap or restore file.
@@ -52,12 +54,8 @@ type node struct {
 	renewalRequestCount atomic.Uint64
 	// applyLock serializes changes of the state machine. It is taken before mutex.
 	applyLock wait.Mutex
-	// membershipLock is held while this leader changes the membership. It guards the next two fields.
+	// membershipLock is held while this leader checks and commits one change of the membership.
 	membershipLock wait.Mutex
-	// lastJoinDuration is that of the last invitation that succeeded or timed out.
-	lastJoinDuration time.Duration
-	// hasFailedRejoin is set if a change of the last repairMembership has failed.
-	hasFailedRejoin bool
 
 	// The lifetime's mutex guards the remaining fields.
 	raw                     *raft.RawNode
@@ -90,8 +88,11 @@ type node struct {
 	confirmedRequestCount uint64
 	// lastQueued is the last entry that Raft has passed to the appender.
 	lastQueued quorum.LogPosition
-	// sentChunkCounts holds, for each member, the most chunks of one snapshot that it has acknowledged.
-	sentChunkCounts map[quorum.MemberID]uint64
+	// learners and invitations describe the joins that this leader has observed or begun in its term.
+	learners    map[quorum.MemberID]*learnerProgress
+	invitations map[topology.ServerID]*invitation
+	// changeCounts holds, for each server, the number of running changes and rejoins that remove its voter.
+	changeCounts map[topology.ServerID]int
 	// staged is the received snapshot that the appender is about to install.
 	staged *storage.IncomingSnapshot
 	// restoredIndex is the index of the last snapshot that Raft accepted.
@@ -111,7 +112,8 @@ func newNode(options *Options, lineageStore *lineagestore.Store, directory strin
 		tokens: gate.NewVoteTokens(), proposals: pending.NewProposals(), contacts: timing.NewContacts(), peers: newPeerTable(),
 		conflicts:        pending.NewConflicts(),
 		retention:        storage.LogRetention{RetainedCount: options.RetainedEntryCount, SnapshotIndexes: map[quorum.MemberID]uint64{}},
-		leaderChangeTime: time.Now(), leaderContactTime: time.Now(), sentChunkCounts: map[quorum.MemberID]uint64{},
+		leaderChangeTime: time.Now(), leaderContactTime: time.Now(),
+		learners: map[quorum.MemberID]*learnerProgress{}, invitations: map[topology.ServerID]*invitation{}, changeCounts: map[topology.ServerID]int{},
 	}
 	limits, _ := measureDisk(options)
 	n.database = storage.NewDatabase(options.FS, directory, limits.memTableSize, options.Logger, n.fail)
@@ -123,6 +125,7 @@ func newNode(options *Options, lineageStore *lineagestore.Store, directory strin
 func (n *node) close(cause error) error {
 	return n.shutDown(cause, func() error {
 		n.receiver.DiscardTransfer()
+		n.learnerSnapshots.RetainSnapshots(nil)
 		return n.database.CloseDatabase()
 	})
 }

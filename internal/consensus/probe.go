@@ -107,8 +107,7 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 		if answer.Member == 0 {
 			answers.addEmptyServer(known, server)
 		}
-		if answer.ClusterID != n.identity.ClusterID || answer.Member.GetServer() != server ||
-			len(answer.Membership.ListMembers()) > maxMemberCount {
+		if !n.isValidAnswer(server, answer) {
 			return true
 		}
 		if answer.IsRestartRecorded {
@@ -139,6 +138,11 @@ func (n *node) probeMembers(answers gateAnswers, stopsEarly bool) error {
 	}
 }
 
+// isValidAnswer reports whether answer describes a member of this cluster on server.
+func (n *node) isValidAnswer(server topology.ServerID, answer *gate.MemberState) bool {
+	return answer.ClusterID == n.identity.ClusterID && answer.Member.GetServer() == server && len(answer.Membership.ListMembers()) <= maxMemberCount
+}
+
 // listTrustedServersLocked returns the servers of the known members, and the voters of the lineage if that is later.
 func (n *node) listTrustedServersLocked() []topology.ServerID {
 	servers := quorum.ListServers(n.knownMembership.ListMembers())
@@ -154,7 +158,7 @@ func (n *node) learnMembershipLocked(membership quorum.Membership) {
 	}
 	n.knownMembership = membership
 	n.contacts.ForgetOtherMembers(membership)
-	quorum.ForgetOtherMembers(n.sentChunkCounts, membership)
+	quorum.ForgetOtherMembers(n.learners, membership)
 	quorum.ForgetOtherMembers(n.tokens.Peers, membership)
 	quorum.ForgetOtherMembers(n.peers.states, membership)
 	quorum.ForgetOtherMembers(n.peers.slowSince, membership)

@@ -128,6 +128,8 @@ func (n *node) updateLeaderLocked() {
 	n.leaderChangeTime = time.Now()
 	n.proposals.AbandonProposals(n.options.Self, n.newNotLeaderError())
 	clear(n.retention.SnapshotIndexes)
+	clear(n.learners)
+	clear(n.invitations)
 	n.reads.RepeatRequests()
 	n.broadcastChangeLocked()
 }

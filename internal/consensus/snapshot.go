@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
@@ -51,54 +53,102 @@ func (n *node) startSnapshotLocked(message *raftpb.Message) {
 	})
 }
 
-// takeSnapshot returns a view of the database that includes every membership change that Raft has applied.
-func (n *node) takeSnapshot() *pebble.Snapshot {
+// acquireSnapshot returns the state to send to member, and the ID of its transfer. A learner gets the snapshot that every
+// member has pinned for it, so that any leader can resume the transfer. The state includes every membership change that
+// Raft had applied at its index.
+func (n *node) acquireSnapshot(member quorum.MemberID) (_ *storage.PinnedSnapshot, transferID uint64, _ error) {
 	n.applyLock.Lock()
 	defer n.applyLock.Unlock()
-	return n.database.NewSnapshot()
+	var applied storage.Applied
+	var isPinned bool
+	err := n.withLock(func() error {
+		applied = n.log.Applied
+		isPinned = n.hasLearnerSnapshotLocked(member)
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, 0, err
+	case isPinned:
+		snapshot := n.learnerSnapshots.AcquireSnapshot(member)
+		return snapshot, snapshot.Index, nil
+	case slices.Contains(applied.Membership.Learners, member):
+		return nil, 0, errcode.New(errcode.Unavailable, "no snapshot is pinned for catalog learner %s yet", member)
+	default:
+		return storage.NewPinnedSnapshot(n.database.DB, applied.Position.Index), max(rand.Uint64(), 1), nil
+	}
 }
 
-// sendSnapshot reads the next chunk while the previous one is in transit, so it holds three chunks at most.
+// errTransferMoved ends the chunks of a transfer that the receiver expects at another position.
+var errTransferMoved = errors.New("the receiver has a part of this catalog snapshot already")
+
 func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
-	snapshot := n.takeSnapshot()
-	defer snapshot.Close()
-	request := snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term}
-	request.TransferID = rand.Uint64()
-	var err error
+	snapshot, transferID, err := n.acquireSnapshot(member)
+	if err != nil {
+		return err
+	}
+	defer snapshot.Release()
+	request := &snapshotRequest{ClusterID: n.identity.ClusterID, From: n.identity.Member, To: member, Term: term}
+	request.TransferID = transferID
 	if request.Applied, err = storage.ReadApplied(snapshot); err != nil {
 		return err
 	}
-	sendChunk := func(chunk []byte) error {
+	progress, err := n.sendChunks(snapshot, request, nil)
+	if !errors.Is(err, errTransferMoved) {
+		return err
+	}
+	if progress.IsComplete {
+		return nil
+	}
+	n.logger.Info("resuming a catalog snapshot transfer", "member", member, "chunk_count", progress.NextSequence)
+	request.Sequence = progress.NextSequence
+	_, err = n.sendChunks(snapshot, request, progress.LastKey)
+	return err
+}
+
+// sendChunks sends the keys above lastKey. It reads the next chunk while the previous one is in transit, so it holds three
+// chunks at most. With errTransferMoved it returns the receiver's progress.
+func (n *node) sendChunks(snapshot pebble.Reader, request *snapshotRequest, lastKey []byte) (progress *storage.SnapshotProgress, err error) {
+	sendChunk := func(chunk []byte) (err error) {
 		ctx, cancel := context.WithTimeout(n.ctx, snapshotTimeoutFactor*n.getElectionTimeout())
 		defer cancel()
 		request.Chunk = chunk
-		if _, err := snapshotEndpoint.Call(ctx, n.options.Client, member.GetServer(), &request); err != nil {
+		if progress, err = snapshotEndpoint.Call(ctx, n.options.Client, request.To.GetServer(), request); err != nil {
 			return err
 		}
+		if progress.IsComplete || progress.NextSequence > 0 {
+			return errTransferMoved
+		}
 		request.Sequence++
-		return n.withLock(func() error {
-			n.sentChunkCounts[member] = max(n.sentChunkCounts[member], uint64(request.Sequence))
-			return nil
-		})
+		return n.withLock(func() error { return n.recordChunkLocked(request) })
 	}
 	var inTransit errgroup.Group
-	err = storage.ScanChunks(snapshot, func(chunk []byte) error {
+	err = storage.ScanChunksAfter(snapshot, lastKey, func(chunk []byte) error {
 		if err := inTransit.Wait(); err != nil {
 			return err
 		}
 		inTransit.Go(func() error { return sendChunk(chunk) })
 		return nil
 	})
-	if sendErr := inTransit.Wait(); sendErr != nil {
-		return sendErr
+	if err = cmp.Or(inTransit.Wait(), err); err == nil {
+		err = sendChunk(nil)
 	}
-	if err != nil {
-		return err
-	}
-	return sendChunk(nil)
+	return progress, err
 }
 
-func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *snapshotRequest) (*struct{}, error) {
+// recordChunkLocked counts the acknowledged chunks of request. It fails if the transfer is no longer this member's job.
+func (n *node) recordChunkLocked(request *snapshotRequest) error {
+	if _, isMember := n.getProgressLocked(request.To); !isMember || !n.isLeader || n.term != request.Term {
+		return errcode.New(errcode.Stale, "%s no longer leads catalog member %s in term %d", n.options.Self, request.To, request.Term)
+	}
+	if slices.Contains(n.log.Applied.Membership.Learners, request.To) {
+		record := n.observeLearnerLocked(request.To)
+		record.chunkCount = max(record.chunkCount, uint64(request.Sequence))
+	}
+	return nil
+}
+
+func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *snapshotRequest) (*storage.SnapshotProgress, error) {
 	n, err := h.getNode()
 	if err != nil {
 		return nil, err
@@ -119,8 +169,11 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 	if err != nil {
 		return nil, err
 	}
-	return &struct{}{}, n.useDatabase(func() error {
-		return n.receiver.ReceiveChunk(n.ctx, &request.SnapshotChunk, func(transfer *storage.IncomingSnapshot) error { return n.offerSnapshot(transfer, message) })
+	progress := new(storage.SnapshotProgress)
+	install := func(transfer *storage.IncomingSnapshot) error { return n.offerSnapshot(transfer, message) }
+	return progress, n.useDatabase(func() (err error) {
+		*progress, err = n.receiver.ReceiveChunk(n.ctx, &request.SnapshotChunk, install)
+		return err
 	})
 }
 
@@ -130,6 +183,9 @@ func (n *node) offerSnapshot(transfer *storage.IncomingSnapshot, message *raftpb
 	var isAccepted bool
 	message.Snapshot = transfer.Applied.MakeSnapshot()
 	err := n.withLock(func() error {
+		if message.GetTerm() < n.raw.BasicStatus().GetTerm() {
+			return errcode.New(errcode.Stale, "term %d has ended during the catalog snapshot", message.GetTerm())
+		}
 		previousIndex := n.restoredIndex
 		if err := n.raw.Step(message); err != nil {
 			return err
@@ -156,6 +212,7 @@ func (n *node) installSnapshot(hardState storage.HardState) error {
 	if err := n.withLock(func() error { transfer, n.staged = n.staged, nil; return nil }); err != nil {
 		return err
 	}
+	n.learnerSnapshots.RetainSnapshots(nil)
 	position := transfer.Applied.Position
 	hardState.Commit = position.Index // Later entries of the same message are not durable yet.
 	state := storage.State{Applied: transfer.Applied, HardState: hardState, Identity: n.identity, Truncated: position}

@@ -1,12 +1,14 @@
 package catalog_test
 
 import (
+	"io"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +16,9 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 // putBetweenLosses silences a voter and writes "new". It then kills a group plus 2 more of voters, but not the leader.
@@ -39,14 +44,84 @@ func TestPutAfterASilentVoterLossSurvivesAGroupPlusTwoVoters(t *testing.T) {
 	})
 }
 
-func TestRecoveryAfterFailedVoterReplacementsLosesNoPut(t *testing.T) {
+func TestPutIsRefusedWhileEveryVoterReplacementFails(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
-		spares := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
-		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/", Err: syscall.EACCES}, spares...)
-		putBetweenLosses(t, cluster, voters)
-		requireCatalogOutage(t, cluster)
-		output, err := recoverCatalog(t, cluster, false)
-		require.NoError(t, err, output)
+		candidates := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
+		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/", Err: syscall.EACCES}, candidates...)
+		dead := findFollower(t, cluster)
+		cluster.CutPower(dead.String())
+		client := clienttest.Open(t, cluster, coset.Options{Timeout: 25 * time.Second})
+		_, err := client.Put(t.Context(), bucket, "other", strings.NewReader("data"), coset.PutOptions{})
+		require.ErrorContains(t, err, "writes wait until the catalog has replaced its dead voters")
+		requireKey(t, cluster, "old")
+
+		cluster.SetDiskFault(memdisk.Fault{}, candidates...)
+		putKey(t, cluster, "new")
+		killGroupPlusTwoVoters(t, cluster, dead)
+		requireKey(t, cluster, "new")
+	})
+}
+
+// slowCreationFS adds delay to each opening of a catalog database, which locks its directory twice.
+type slowCreationFS struct {
+	vfs.FS
+	delay time.Duration
+}
+
+func (f slowCreationFS) Lock(path string) (io.Closer, error) {
+	if strings.Contains(path, "/catalog/") {
+		time.Sleep(f.delay / 2)
+	}
+	return f.FS.Lock(path)
+}
+
+// Each new voter needs longer to create its database than a change waits for an invitation.
+func TestPutWaitsForSlowNewVoters(t *testing.T) {
+	const creationDelay, firstVoterSlot = 20 * time.Second, 13
+	options := clustertest.Options{ConfigureServer: func(id topology.ServerID, _ *config.Server, options *server.Options) {
+		if id.Slot < firstVoterSlot {
+			options.FS = slowCreationFS{options.FS, creationDelay}
+		}
+	}}
+	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		dead := findFollower(t, cluster)
+		cluster.Kill(dead.String())
+		startTime := time.Now()
+		putKey(t, cluster, "new")
+		assert.Greater(t, time.Since(startTime), creationDelay)
+		assert.Less(t, time.Since(startTime), creationDelay+10*time.Second)
+		killGroupPlusTwoVoters(t, cluster, dead)
+		requireKey(t, cluster, "new")
+	})
+}
+
+func TestFailingRejoinDelaysNoReplacement(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		leaderGroup := cluster.WaitForLeader().Group
+		empty := topology.ServerID{Group: (leaderGroup + 1) % 5, Slot: 14}
+		dead := topology.ServerID{Group: (leaderGroup + 2) % 5, Slot: 14}
+		cluster.Wipe(empty.String())
+		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/staging", IsBlocked: true}, empty.String())
+		cluster.Launch(empty.String())
+		time.Sleep(1500 * time.Millisecond)
+		cluster.Kill(dead.String())
+		cluster.WaitUntil(5*time.Second, "the dead voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), dead) })
+		cluster.WaitUntil(15*time.Second, "the empty voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), empty) })
+		putKey(t, cluster, "new")
+	})
+}
+
+func TestPutWaitsForTheReplacementOfAVoterThatHasNeverStarted(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		cluster := clustertest.New(t, clustertest.Options{})
+		absent := cluster.GetConfig().InitialVoters[0]
+		cluster.Start(clustertest.FormatTargets(slices.DeleteFunc(cluster.GetConfig().ListServers(), func(server topology.ServerID) bool { return server == absent })...)...)
+		require.NoError(t, cluster.Session.Catalog.CreateBucket(t.Context(), bucket, false))
+		startTime := time.Now()
+		putKey(t, cluster, "new")
+		assert.Less(t, time.Since(startTime), 5*time.Second)
+		killGroupPlusTwoVoters(t, cluster, absent)
 		requireKey(t, cluster, "new")
 	})
 }

@@ -28,6 +28,12 @@ func TestLookupSeesEveryAcknowledgedCommitWhileTheLeaderDies(t *testing.T) {
 		var acknowledgements []chan struct{}
 		var isDone atomic.Bool
 		var readers sync.WaitGroup
+		// Commits wait until each dead leader has a successor.
+		for _, server := range c.config.ListServers() {
+			if !slices.Contains(c.config.InitialVoters, server) {
+				c.startServer(server, "", nil)
+			}
+		}
 		c.commitKey("hot", 0)
 		for range 3 {
 			client := c.newClient(c.identities.NewClientCredentials("reader", "genomes:read"), nil)

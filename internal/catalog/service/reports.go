@@ -174,11 +174,13 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 
 // isUnreachable reports whether every server of group has failed to answer this server, which calls them all for its lease.
 func (c *controller) isUnreachable(group topology.GroupID) bool {
-	options := &c.service.options
-	return !slices.ContainsFunc(options.Credentials.GetConfig().ListGroupServers(group), func(server topology.ServerID) bool {
-		load := options.Client.GetLoad(server)
-		return !load.IsDown && load.UnresponsiveDuration < catalog.GroupReportInterval
-	})
+	return !slices.ContainsFunc(c.service.options.Credentials.GetConfig().ListGroupServers(group), c.isReachable)
+}
+
+// isReachable reports whether server has answered the last call of this server, or has only just got it.
+func (c *controller) isReachable(server topology.ServerID) bool {
+	load := c.service.options.Client.GetLoad(server)
+	return !load.IsDown && load.UnresponsiveDuration < catalog.GroupReportInterval
 }
 
 func (s *Service) handleStatus(ctx context.Context, peer *identity.Peer, _ *catalog.Empty) (*catalog.Status, error) {

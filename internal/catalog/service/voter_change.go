@@ -3,6 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,9 +25,8 @@ const (
 	voterPlanInterval = time.Second
 	// voterRetryDelay is the pause after a failed change.
 	voterRetryDelay = 500 * time.Millisecond
-	// maxDelayingFailureCount is the number of consecutive failed changes after which writes no longer wait, if their
-	// commits survive the loss of a group plus 2 servers.
-	maxDelayingFailureCount = 5
+	// joinFailureLifetime is how long other servers are preferred to one that has failed to join.
+	joinFailureLifetime = 2 * time.Minute
 	// A voter that keeps delaying writes is replaced even if it responds in between. Its delays add up to at most
 	// maxAccumulatedDelay, and are forgotten delayDecayDivisor times as slowly.
 	maxAccumulatedDelay = 2 * urgentReplacementDelay
@@ -38,55 +39,102 @@ const (
 // minutes to catch up.
 type voterChanger struct {
 	isRunning atomic.Bool
-	// writePermit is nil while writes must wait. Otherwise it holds the unresponsive members with which they may proceed.
-	writePermit  atomic.Pointer[[]quorum.MemberID]
-	failureCount atomic.Int64
-	task         sync.WaitGroup
-	// cancelUrgent ends the running change if that is urgent. Only the controller's goroutine uses this and the later fields.
-	cancelUrgent context.CancelFunc
-	// joiningServers are the servers that the latest change adds.
-	joiningServers []topology.ServerID
-	// lastMarginAt is when the catalog would last have survived the loss of a group plus 2 servers.
-	lastMarginAt, plannedAt, steppedAt time.Duration
-	// accumulatedDelays holds, for each voter, the recent time for which it was unresponsive while that margin was lacking.
+	// writePermit is nil while writes must wait. Otherwise it holds the voters that were unresponsive at the last step.
+	writePermit atomic.Pointer[[]quorum.MemberID]
+	// hasRefusedWrite is set if a write has been refused since the voters last had their margin.
+	hasRefusedWrite atomic.Bool
+	// isConfinedToOneGroup is set while one group holds a quorum, and the cluster has too few servers for better voters.
+	isConfinedToOneGroup atomic.Bool
+	task                 sync.WaitGroup
+
+	failureMutex sync.Mutex
+	// joinFailures holds the time at which each server last failed to join.
+	joinFailures map[topology.ServerID]time.Time
+
+	// latest is the change that runs or has run last, and nil once none is needed. Only the controller's goroutine uses this and
+	// the later fields.
+	latest               *voterChange
+	cancelLatest         context.CancelFunc
+	plannedAt, steppedAt time.Duration
+	// accumulatedDelays holds, for each voter, the recent time for which it was unresponsive while the catalog would not have
+	// survived the loss of a group plus 2 servers.
 	accumulatedDelays map[quorum.MemberID]time.Duration
 }
 
 func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, status *consensus.Status) {
-	planner := &voterPlanner{summary: summary, status: status, health: c.health, now: c.now, isReporting: c.isReporting, hasRoom: c.newRoomCheck()}
 	changer := &c.voters
+	planner := &voterPlanner{
+		summary: summary, status: status, health: c.health, now: c.now,
+		isReporting: c.isReporting, hasRoom: c.newRoomCheck(), isReachable: c.isReachable,
+		hasWaitingWrite: changer.hasRefusedWrite.Load(), joinFailures: changer.listJoinFailures(),
+		latestChange: changer.latest, isChangeRunning: changer.isRunning.Load(),
+	}
 	survivesGroupLoss := planner.survivesGroupLoss()
 	changer.accumulateDelays(status, c.now, !survivesGroupLoss)
-	if survivesGroupLoss {
-		changer.lastMarginAt = c.now
-		changer.failureCount.Store(0)
-		if changer.cancelUrgent != nil && len(status.Membership.Learners) > 0 && len(changer.accumulatedDelays) == 0 {
-			changer.cancelUrgent() // The voters have returned before their successors caught up.
-		}
-	}
-	// The plan may have drawn a server that was lost with the voters, before the map showed it. Its join would have to time out.
-	if changer.cancelUrgent != nil && len(status.Membership.Learners) == 0 && slices.ContainsFunc(changer.joiningServers,
-		func(server topology.ServerID) bool { return !summary.Map.GetServer(server).Up }) {
-		changer.cancelUrgent()
-	}
-	_, isSigned := c.listVoters(status)
-	awaitsSignatures := !isSigned && changer.writePermit.Load() == nil
-	mayDelay := changer.failureCount.Load() < maxDelayingFailureCount || quorum.CanLoseCommit(planner.listVoters())
-	if mayDelay && (awaitsSignatures || planner.mustDelayWrites(c.now-changer.lastMarginAt)) {
-		changer.writePermit.Store(nil)
-	} else {
-		changer.writePermit.Store(new(listUnresponsiveVoters(status)))
-	}
+	c.updateWritePermit(planner)
 	// At the start of a term, the groups need time to report.
 	awaitsReports := c.now < urgentReplacementDelay && slices.ContainsFunc(summary.Map.Groups, func(group topology.GroupStatus) bool {
 		return !c.isReporting(group.ID)
 	})
-	if changer.isRunning.Load() || awaitsReports || survivesGroupLoss && c.now-changer.plannedAt < voterPlanInterval {
+	if awaitsReports || survivesGroupLoss && c.now-changer.plannedAt < voterPlanInterval {
 		return
 	}
 	changer.plannedAt = c.now
-	if change := planner.planChange(); change != nil {
-		c.startVoterChange(ctx, change)
+	change := planner.planChange()
+	if !planner.isChangeRunning {
+		changer.latest = change
+		if change != nil {
+			c.startVoterChange(ctx, change)
+		}
+		return
+	}
+	// A cancelled change leaves its learners to the next one, which a later step starts.
+	haveVotersReturned := changer.latest.isUrgent && survivesGroupLoss && len(changer.accumulatedDelays) == 0
+	if haveVotersReturned || change != nil && change.supersedes(changer.latest) {
+		changer.cancelLatest()
+	}
+}
+
+// updateWritePermit lets writes proceed only while the responsive voters survive the loss of a group plus 2 servers. No timeout
+// and no number of failed changes ends that wait.
+func (c *controller) updateWritePermit(planner *voterPlanner) {
+	changer, status := &c.voters, planner.status
+	unresponsive := listUnresponsiveVoters(status)
+	_, isSigned := c.listVoters(status)
+	awaitsSignatures := !isSigned && changer.writePermit.Load() == nil
+	if awaitsSignatures || !survivesWithout(status.Membership, unresponsive) {
+		changer.writePermit.Store(nil)
+	} else {
+		changer.writePermit.Store(&unresponsive)
+		changer.hasRefusedWrite.Store(false)
+	}
+	changer.isConfinedToOneGroup.Store(quorum.HasQuorumInOneGroup(planner.listVoters()) && !planner.canRestoreMargin())
+}
+
+// survivesWithout reports whether membership survives the loss of missing, and then that of a group plus 2 servers.
+func survivesWithout(membership quorum.Membership, missing []quorum.MemberID) bool {
+	missingServers := quorum.ListServers(missing)
+	return membership.SurvivesGroupLoss(func(voter topology.ServerID) bool { return !slices.Contains(missingServers, voter) })
+}
+
+// listJoinFailures returns a copy of the failures that are younger than joinFailureLifetime.
+func (v *voterChanger) listJoinFailures() map[topology.ServerID]time.Time {
+	v.failureMutex.Lock()
+	defer v.failureMutex.Unlock()
+	maps.DeleteFunc(v.joinFailures, func(_ topology.ServerID, failureTime time.Time) bool {
+		return time.Since(failureTime) > joinFailureLifetime
+	})
+	return maps.Clone(v.joinFailures)
+}
+
+func (v *voterChanger) recordJoinFailures(servers []topology.ServerID) {
+	v.failureMutex.Lock()
+	defer v.failureMutex.Unlock()
+	if v.joinFailures == nil {
+		v.joinFailures = map[topology.ServerID]time.Time{}
+	}
+	for _, server := range servers {
+		v.joinFailures[server] = time.Now()
 	}
 }
 
@@ -109,19 +157,20 @@ func (v *voterChanger) accumulateDelays(status *consensus.Status, now time.Durat
 func (c *controller) startVoterChange(ctx context.Context, change *voterChange) {
 	changer := &c.voters
 	ctx, cancel := context.WithCancel(ctx)
-	if changer.cancelUrgent = nil; change.isUrgent {
-		changer.cancelUrgent = cancel
-	}
-	changer.joiningServers = change.added
+	changer.cancelLatest = cancel
 	changer.isRunning.Store(true)
 	changer.task.Go(func() {
 		defer changer.isRunning.Store(false)
 		defer cancel()
-		if err := c.service.host.ChangeVoters(ctx, change.removed, change.added); err != nil && ctx.Err() == nil {
-			c.service.options.Logger.Warn("cannot change the catalog voters", "removed", change.removed, "added", change.added, "error", err)
-			changer.failureCount.Add(1)
-			_ = wait.Sleep(ctx, voterRetryDelay)
+		err := c.service.host.ChangeVoters(ctx, change.removed, change.added)
+		if err == nil || ctx.Err() != nil {
+			return
 		}
+		c.service.options.Logger.Warn("cannot change the catalog voters", "removed", change.removed, "added", change.added, "error", err)
+		if failure, isJoinError := errors.AsType[*consensus.JoinError](err); isJoinError {
+			changer.recordJoinFailures(failure.Servers)
+		}
+		_ = wait.Sleep(ctx, voterRetryDelay)
 	})
 }
 
@@ -148,12 +197,11 @@ func listUnresponsiveVoters(status *consensus.Status) (voters []quorum.MemberID)
 	return voters
 }
 
-// permitsWrites is also false if a voter in missing was responsive at the controller's last step.
-func (v *voterChanger) permitsWrites(missing []quorum.MemberID) bool {
+// permitsWrites reports whether membership survives the loss of a group plus 2 servers, without the voters in missing and those that
+// were unresponsive at the controller's last step.
+func (v *voterChanger) permitsWrites(membership quorum.Membership, missing []quorum.MemberID) bool {
 	permit := v.writePermit.Load()
-	return permit != nil && !slices.ContainsFunc(missing, func(voter quorum.MemberID) bool {
-		return !slices.Contains(*permit, voter)
-	})
+	return permit != nil && survivesWithout(membership, slices.Concat(*permit, missing))
 }
 
 func (c *controller) isReporting(group topology.GroupID) bool {
@@ -186,21 +234,25 @@ func (s *Service) needsVoterMargin(command *commands.Command) bool {
 // group plus 2 servers after the acknowledgement. The client sends the write again.
 func (s *Service) checkVoterMargin(command *commands.Command) error {
 	status := s.host.GetStatus()
-	switch leader := s.controller.Load(); {
+	leader := s.controller.Load()
+	switch {
 	case leader == nil:
 		return errNotServing
-	case command.Request.Mutation.GetWrittenSegment() != nil && quorum.CanLoseCommit(quorum.ListServers(status.Membership.Voters)):
-		return errcode.New(errcode.Overloaded, "writes wait until the catalog has voters in more groups")
-	case leader.voters.permitsWrites(listUnresponsiveVoters(&status)):
+	case leader.voters.permitsWrites(status.Membership, listUnresponsiveVoters(&status)):
 		return nil
-	default:
-		return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
+	case command.Request.Mutation.GetWrittenSegment() == nil && leader.voters.isConfinedToOneGroup.Load():
+		return nil // A delete may be what makes room for voters.
 	}
+	leader.voters.hasRefusedWrite.Store(true)
+	if quorum.CanLoseCommit(quorum.ListServers(status.Membership.Voters)) {
+		return errcode.New(errcode.Overloaded, "writes wait until the catalog has voters in more groups")
+	}
+	return errcode.New(errcode.Overloaded, "writes wait until the catalog has replaced its dead voters")
 }
 
 // confirmCommit returns nil once command, which was proposed at proposalTime and is committed, may be acknowledged.
 // checkVoterMargin notices a silent voter only after an election timeout, so a write also waits until the voters that
-// have answered since proposalTime survive the loss of a group plus 2 servers, or the controller permits their absence.
+// have answered since proposalTime survive the loss of a group plus 2 servers.
 func (s *Service) confirmCommit(ctx context.Context, command *commands.Command, proposalTime time.Time) (err error) {
 	if command.Request == nil || command.Request.IsLeaderConfig {
 		return nil
@@ -208,11 +260,7 @@ func (s *Service) confirmCommit(ctx context.Context, command *commands.Command, 
 	if command.Request.Mutation.GetWrittenSegment() != nil {
 		err = s.host.WaitForVoters(ctx, proposalTime, func(membership quorum.Membership, silent []quorum.MemberID) bool {
 			leader := s.controller.Load()
-			hasAnswered := func(voter topology.ServerID) bool { return !slices.Contains(quorum.ListServers(silent), voter) }
-			if len(silent) > 0 && membership.SurvivesGroupLoss(hasAnswered) {
-				silent = nil
-			}
-			return leader != nil && leader.voters.permitsWrites(silent)
+			return leader != nil && leader.voters.permitsWrites(membership, silent)
 		})
 	}
 	if err == nil && command.Request.Mutation.RecordReads == nil {

@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,9 +18,8 @@ const (
 	// urgentReplacementDelay is how long a voter must be unresponsive before it is replaced, if the others would not
 	// survive the loss of a group plus 2 servers. Otherwise the settling time applies.
 	urgentReplacementDelay = 2 * time.Second
-	// maxRecoverableDelay bounds the delay of writes if the loss of a group plus 2 servers would still leave voters from
-	// which a recovery provably loses nothing. A large catalog needs minutes to reach its new voters.
-	maxRecoverableDelay = 15 * time.Second
+	// maxGroupFailureCount is the number of servers of one group whose failed joins make the planner avoid the whole group.
+	maxGroupFailureCount = 3
 )
 
 // voterPlanner decides which servers should be the voters. It does no I/O.
@@ -32,6 +32,14 @@ type voterPlanner struct {
 	isReporting func(topology.GroupID) bool
 	// hasRoom tells whether the catalog fits into the reserve of a full server.
 	hasRoom func(topology.ServerID) bool
+	// isReachable tells whether the leader's own calls reach a server. Its group's report does not show that.
+	isReachable func(topology.ServerID) bool
+	// joinFailures holds the time of each server's recent failure to join.
+	joinFailures map[topology.ServerID]time.Time
+	// latestChange is the change that runs, if isChangeRunning, and otherwise that which has just ended, or nil.
+	latestChange    *voterChange
+	isChangeRunning bool
+	hasWaitingWrite bool
 }
 
 // voterChange is a change of the voters.
@@ -39,6 +47,14 @@ type voterChange struct {
 	removed, added []topology.ServerID
 	// isUrgent means that the responsive voters would not survive the loss of a group plus 2 servers.
 	isUrgent bool
+}
+
+// supersedes reports whether the running change should give way to c: a further voter has died, or other servers will join sooner.
+func (c *voterChange) supersedes(running *voterChange) bool {
+	if len(subtractServers(c.removed, running.removed)) > 0 && c.isUrgent {
+		return true
+	}
+	return len(subtractServers(running.removed, c.removed)) == 0 && len(subtractServers(running.added, c.added)) > 0
 }
 
 func (p *voterPlanner) listVoters() []topology.ServerID {
@@ -55,10 +71,12 @@ func (p *voterPlanner) getUnresponsiveDuration(voter topology.ServerID) time.Dur
 	return 0
 }
 
-// isLive also holds for a voter that has never started, so that the first start of a cluster keeps its initial voters.
+// isLive also holds for a voter that has never started, unless a write waits for it, so that the first start of a cluster keeps
+// its initial voters.
 func (p *voterPlanner) isLive(voter topology.ServerID) bool {
 	duration := p.getUnresponsiveDuration(voter)
-	return duration == 0 || p.summary.Map.GetServer(voter).Disk == 0 && duration <= moveplan.GetSettlingTime(&p.summary.Config.Timing)
+	mayBeStarting := p.summary.Map.GetServer(voter).Disk == 0 && duration <= moveplan.GetSettlingTime(&p.summary.Config.Timing)
+	return duration == 0 || mayBeStarting && !p.hasWaitingWrite
 }
 
 // survivesGroupLoss reports whether the catalog would keep its quorum after the loss of any group plus 2 servers.
@@ -66,18 +84,8 @@ func (p *voterPlanner) survivesGroupLoss() bool {
 	return p.status.Membership.SurvivesGroupLoss(p.isLive)
 }
 
-// mustDelayWrites reports whether the catalog would not survive the loss of a group plus 2 servers, and a change of
-// the voters can restore that. riskDuration is the time for which it has lacked that margin.
-func (p *voterPlanner) mustDelayWrites(riskDuration time.Duration) bool {
-	isRecoverable := quorum.CountMarginAfterGroupLoss(p.listVoters(), p.isLive) >= -1
-	// riskDuration starts again with each leader, but a voter's silence does not.
-	membership := p.status.Membership
-	isOverdue := membership.SurvivesGroupLoss(quorum.AssumeLive) && !membership.SurvivesGroupLoss(func(voter topology.ServerID) bool {
-		return p.isLive(voter) || p.getUnresponsiveDuration(voter) <= maxRecoverableDelay
-	})
-	if p.survivesGroupLoss() || isRecoverable && (riskDuration > maxRecoverableDelay || isOverdue) {
-		return false
-	}
+// canRestoreMargin reports whether the cluster has servers for voters that survive the loss of a group plus 2 servers.
+func (p *voterPlanner) canRestoreMargin() bool {
 	return quorum.SurvivesGroupLoss(p.selectVoters(nil, p.isLive, func(topology.GroupID) bool { return true }), p.isLive)
 }
 
@@ -92,7 +100,8 @@ func (p *voterPlanner) planChange() *voterChange {
 	}
 	isRetained := func(voter topology.ServerID) bool {
 		group := p.summary.Map.FindGroup(voter.Group)
-		return (p.isLive(voter) || p.getUnresponsiveDuration(voter) <= delay) && group != nil && group.State != topology.GroupDraining
+		isRejoining := slices.Contains(p.status.JoiningServers, voter)
+		return (p.isLive(voter) || isRejoining || p.getUnresponsiveDuration(voter) <= delay) && group != nil && group.State != topology.GroupDraining
 	}
 	needsRepair := change.isUrgent || slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return !isRetained(voter) })
 	acceptsNewVoters := func(group topology.GroupID) bool {
@@ -116,9 +125,9 @@ func (p *voterPlanner) compareUnresponsiveDurations(a, b topology.ServerID) int 
 }
 
 // selectVoters returns the next voters. Unless required is nil, exactly those of the present ones stay.
-// Among equals it prefers the leader, then other retained
-// voters, and otherwise draws, so that a server that cannot join is not chosen every time. Where a zone's limit leaves no
-// other choice, it takes servers of groups that are not active, then full servers, and at last keeps dead voters.
+// Among equals it prefers the leader, then other retained voters, then servers that have begun to join, and otherwise draws.
+// Where a zone's limit leaves no other choice, it takes servers of groups that are not active, then full servers, then those
+// that are unlikely to join, and at last keeps dead voters.
 func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained func(topology.ServerID) bool,
 	acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
 	var retained, draining, dead []topology.ServerID
@@ -136,40 +145,91 @@ func (p *voterPlanner) selectVoters(required []topology.ServerID, isRetained fun
 		}
 	}
 	slices.SortStableFunc(dead, p.compareUnresponsiveDurations)
-	active, fullActive := p.listCandidates(true, acceptsNewVoters)
-	inactive, fullInactive := p.listCandidates(false, acceptsNewVoters)
+	candidates := p.classifyCandidates(acceptsNewVoters)
 	pool := voterPool{
-		config: p.summary.Config, required: required, dead: dead,
-		preferred: append(retained, active...),
-		fallback:  slices.Concat(draining, inactive, fullActive, fullInactive),
+		config: p.summary.Config, required: required, avoided: candidates.avoided, dead: dead,
+		preferred: append(retained, candidates.active...),
+		fallback:  slices.Concat(draining, candidates.inactive, candidates.fullActive, candidates.fullInactive),
 	}
 	return pool.selectVoters()
 }
 
-// listCandidates returns, in random order, the servers that could become voters, from the active groups if isActive and
-// otherwise from the rest. It leaves out each group's lowest live slot, which coordinates the group, and the spares.
-func (p *voterPlanner) listCandidates(isActive bool, acceptsNewVoters func(topology.GroupID) bool) (notFull, full []topology.ServerID) {
-	var candidates []topology.ServerID
-	for _, group := range p.summary.Map.Groups {
-		if (group.State == topology.GroupActive) != isActive || !acceptsNewVoters(group.ID) {
-			continue
+// voterCandidates holds the servers that could become voters, by the state of their group and their space. Each list is in
+// descending order of preference.
+type voterCandidates struct {
+	active, inactive, fullActive, fullInactive []topology.ServerID
+	// avoided servers are unreachable from the leader, or have failed to join, or are in a group in which several have.
+	avoided []topology.ServerID
+}
+
+func (p *voterPlanner) classifyCandidates(acceptsNewVoters func(topology.GroupID) bool) (candidates voterCandidates) {
+	failureCounts := map[topology.GroupID]int{}
+	for server := range p.joinFailures {
+		failureCounts[server.Group]++
+	}
+	for _, server := range p.listCandidates(acceptsNewVoters) {
+		isActive := p.summary.Map.FindGroup(server.Group).State == topology.GroupActive
+		// Progress outweighs an earlier failure, and the catalog's own copy may be what fills the server.
+		isJoining := slices.Contains(p.status.JoiningServers, server)
+		isFull := !isJoining && p.summary.Map.GetServer(server).Full
+		_, hasFailed := p.joinFailures[server]
+		switch {
+		case isFull && !p.hasRoom(server):
+		case !isJoining && (hasFailed || failureCounts[server.Group] >= maxGroupFailureCount || !p.isReachable(server)):
+			candidates.avoided = append(candidates.avoided, server)
+		case isFull && isActive:
+			candidates.fullActive = append(candidates.fullActive, server)
+		case isFull:
+			candidates.fullInactive = append(candidates.fullInactive, server)
+		case isActive:
+			candidates.active = append(candidates.active, server)
+		default:
+			candidates.inactive = append(candidates.inactive, server)
 		}
+	}
+	slices.SortStableFunc(candidates.avoided, func(a, b topology.ServerID) int { return cmp.Compare(p.rankAvoided(a), p.rankAvoided(b)) })
+	return candidates
+}
+
+// rankAvoided puts the running change's own servers first, then reachable ones without a failure, then those whose failure is oldest.
+func (p *voterPlanner) rankAvoided(server topology.ServerID) int64 {
+	failureTime, hasFailed := p.joinFailures[server]
+	switch {
+	case p.isChangeRunning && slices.Contains(p.latestChange.added, server):
+		return 0
+	case !p.isReachable(server):
+		return math.MaxInt64
+	case !hasFailed:
+		return 1
+	default:
+		return failureTime.UnixNano()
+	}
+}
+
+// listCandidates returns the servers that are joining, then those that the latest change has invited, and then the others in
+// random order. It leaves out each group's lowest live slot, which coordinates the group, and the spares.
+func (p *voterPlanner) listCandidates(acceptsNewVoters func(topology.GroupID) bool) []topology.ServerID {
+	clusterMap := p.summary.Map
+	var invited, others []topology.ServerID
+	for _, group := range clusterMap.Groups {
 		coordinatorSlot := slices.IndexFunc(group.Servers, func(server topology.ServerStatus) bool { return server.Up })
+		isAccepting := acceptsNewVoters(group.ID)
 		for slot, server := range group.Servers {
-			if id := (topology.ServerID{Group: group.ID, Slot: uint8(slot)}); server.Up && slot != coordinatorSlot && p.summary.Map.GetHolder(id) == id {
-				candidates = append(candidates, id)
+			switch id := (topology.ServerID{Group: group.ID, Slot: uint8(slot)}); {
+			case !server.Up:
+			case p.latestChange != nil && slices.Contains(p.latestChange.added, id):
+				invited = append(invited, id)
+			case isAccepting && slot != coordinatorSlot:
+				others = append(others, id)
 			}
 		}
 	}
-	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
-	for _, server := range subtractServers(candidates, p.listVoters()) {
-		if !p.summary.Map.GetServer(server).Full {
-			notFull = append(notFull, server)
-		} else if p.hasRoom(server) {
-			full = append(full, server)
-		}
-	}
-	return notFull, full
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	joining := p.status.JoiningServers
+	candidates := slices.Concat(joining, subtractServers(invited, joining), subtractServers(others, joining))
+	return slices.DeleteFunc(subtractServers(candidates, p.listVoters()), func(server topology.ServerID) bool {
+		return clusterMap.FindGroup(server.Group) == nil || clusterMap.GetHolder(server) != server
+	})
 }
 
 func subtractServers(servers, excluded []topology.ServerID) []topology.ServerID {

@@ -62,7 +62,13 @@ func (c *plannedVoters) newPlanner(unresponsiveDuration time.Duration) *voterPla
 			consensus.Progress{Member: member, IsResponsive: c.isUp(voter), UnresponsiveDuration: unresponsiveDuration})
 	}
 	return &voterPlanner{summary: &c.Summary, status: status, health: c.health, now: c.now,
-		isReporting: func(topology.GroupID) bool { return true }, hasRoom: func(topology.ServerID) bool { return c.hasRoom }}
+		isReporting: func(topology.GroupID) bool { return true }, hasRoom: func(topology.ServerID) bool { return c.hasRoom },
+		isReachable: c.isUp}
+}
+
+func (c *plannedVoters) permitsWrites(unresponsiveDuration time.Duration) bool {
+	status := c.newPlanner(unresponsiveDuration).status
+	return survivesWithout(status.Membership, listUnresponsiveVoters(status))
 }
 
 // applyPlan advances the clock by elapsed and applies a change. Each change must keep a quorum of the voters, and a
@@ -95,15 +101,13 @@ func TestVotersLeaveADeadZoneAndReturnWithIt(t *testing.T) {
 		c := newPlannedVoters(groupCount)
 		require.False(t, c.applyPlan(t, time.Hour))
 		c.setZoneUp(false, 1)
-		require.True(t, c.newPlanner(time.Second).mustDelayWrites(0))
-		if groupCount != 7 {
-			require.Equal(t, groupCount == 5, c.newPlanner(time.Second).mustDelayWrites(time.Hour), "only 5 groups could be left with 4 voters")
-		}
+		require.False(t, c.permitsWrites(time.Second))
+		require.False(t, c.permitsWrites(time.Hour))
 		require.False(t, c.applyPlan(t, time.Second))
 		require.True(t, c.applyPlan(t, 3*time.Second))
 		require.Equal(t, []int{3, 0, 3, 3, 3}, c.countByZone(), "%d groups", groupCount)
 		require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp))
-		require.False(t, c.newPlanner(0).mustDelayWrites(0))
+		require.True(t, c.permitsWrites(0))
 
 		c.setZoneUp(true, 1)
 		require.False(t, c.applyPlan(t, time.Second), "the zone has not settled")
@@ -116,20 +120,20 @@ func TestDeadVoterIsUrgentOnlyWithoutMargin(t *testing.T) {
 	for groupCount, isUrgent := range map[int]bool{5: true, 10: false} {
 		c := newPlannedVoters(groupCount)
 		c.setUp(false, c.voters[0])
-		require.Equal(t, isUrgent, c.newPlanner(time.Second).mustDelayWrites(0))
+		require.Equal(t, !isUrgent, c.permitsWrites(time.Second))
 		require.Equal(t, isUrgent, c.applyPlan(t, 3*time.Second))
 		require.Equal(t, !isUrgent, c.applyPlan(t, 2*time.Minute))
 		require.Equal(t, []int{2, 2, 2, 2, 2}, c.countByZone())
 	}
 }
 
-func TestWritesDoNotWaitForAnImpossibleReplacement(t *testing.T) {
+func TestWritesWaitEvenIfNoServerCanBecomeAVoter(t *testing.T) {
 	c := newPlannedVoters(5)
 	for _, server := range c.Config.ListServers() {
 		c.Map.FindGroup(server.Group).Servers[server.Slot].Full = true
 	}
 	c.setUp(false, c.voters[0])
-	require.False(t, c.newPlanner(time.Hour).mustDelayWrites(0))
+	require.False(t, c.permitsWrites(time.Hour))
 	require.False(t, c.applyPlan(t, time.Hour))
 }
 
@@ -239,16 +243,52 @@ func TestGroupInMaintenanceGetsAVoterOnlyIfTheMarginNeedsIt(t *testing.T) {
 		c := newPlannedVoters(groupCount)
 		c.Map.FindGroup(4).State = topology.GroupMaintenance
 		c.setZoneUp(false, 0)
-		require.True(t, c.newPlanner(time.Second).mustDelayWrites(0))
+		require.False(t, c.permitsWrites(time.Second))
 		c.applyChanges(t)
 		require.True(t, quorum.SurvivesGroupLoss(c.voters, c.isUp), "voters %v", c.voters)
 		require.Len(t, subtractServers(c.voters, c.Config.ListGroupServers(4)), len(c.voters)-expectedCount)
 	}
 }
 
-func TestNewLeaderDoesNotRestartTheDelayOfWrites(t *testing.T) {
+func TestPlanPrefersJoiningServersAndAvoidsFailedOnes(t *testing.T) {
 	c := newPlannedVoters(5)
-	c.setUp(false, c.voters[0])
-	require.True(t, c.newPlanner(maxRecoverableDelay).mustDelayWrites(0))
-	require.False(t, c.newPlanner(maxRecoverableDelay+time.Second).mustDelayWrites(0))
+	dead := c.voters[0]
+	c.setUp(false, dead)
+	planner := c.newPlanner(time.Hour)
+	planner.joinFailures = map[topology.ServerID]time.Time{}
+	for range maxGroupFailureCount {
+		added := planner.planChange().added
+		require.Len(t, added, 1)
+		require.Equal(t, dead.Group, added[0].Group)
+		require.NotContains(t, planner.joinFailures, added[0])
+		planner.joinFailures[added[0]] = time.Now()
+	}
+	elsewhere := planner.planChange()
+	require.Len(t, elsewhere.added, 3)
+	require.Equal(t, elsewhere.added, subtractServers(elsewhere.added, c.Config.ListGroupServers(dead.Group)))
+
+	for late := range planner.joinFailures {
+		planner.status.JoiningServers = []topology.ServerID{late}
+		change := planner.planChange()
+		require.Equal(t, []topology.ServerID{late}, change.added)
+		require.True(t, change.supersedes(elsewhere))
+	}
+	planner.status.JoiningServers = []topology.ServerID{dead}
+	require.Nil(t, planner.planChange(), "a rejoin that makes progress needs no replacement")
+}
+
+func TestPlanOfARunningChangeIsStable(t *testing.T) {
+	for _, groupCount := range []int{5, 10, 40} {
+		for _, isReachable := range []bool{true, false} {
+			c := newPlannedVoters(groupCount)
+			c.setZoneUp(false, 1)
+			planner := c.newPlanner(time.Hour)
+			planner.isReachable = func(topology.ServerID) bool { return isReachable }
+			planner.latestChange = planner.planChange()
+			planner.isChangeRunning = true
+			for range 20 {
+				require.False(t, planner.planChange().supersedes(planner.latestChange))
+			}
+		}
+	}
 }

@@ -14,8 +14,8 @@ const extraVoterCount = 2
 
 // voterPool holds the servers that can be the next voters. Each list is in descending order of preference.
 type voterPool struct {
-	config                              *topology.Config
-	required, preferred, fallback, dead []topology.ServerID
+	config                                       *topology.Config
+	required, preferred, fallback, avoided, dead []topology.ServerID
 }
 
 // selectVoters returns voters that survive the loss of a zone plus 2 servers: at most 2 of 10 or 3 of 12 in each zone.
@@ -48,7 +48,7 @@ func (p *voterPool) spreadVoters(voterCount, zoneLimit int) []topology.ServerID 
 	for _, server := range selected {
 		groupCounts[server.Group]++
 	}
-	for _, servers := range [][]topology.ServerID{p.preferred, p.fallback, p.dead} {
+	for _, servers := range [][]topology.ServerID{p.preferred, p.fallback, p.avoided, p.dead} {
 		for servers = subtractServers(servers, selected); len(selected) < voterCount && len(servers) > 0; {
 			best := slices.MinFunc(servers, func(a, b topology.ServerID) int {
 				return cmp.Or(cmp.Compare(zoneCounts[p.getZone(a)], zoneCounts[p.getZone(b)]), cmp.Compare(groupCounts[a.Group], groupCounts[b.Group]))

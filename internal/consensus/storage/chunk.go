@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
@@ -27,7 +28,19 @@ const (
 // ScanChunks passes the state machine's keys to visit, which owns each chunk. A chunk exceeds ChunkSize only if it
 // holds a single key.
 func ScanChunks(reader pebble.Reader, visit func(chunk []byte) error) error {
-	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: stateStartKey, UpperBound: stateEndKey})
+	return ScanChunksAfter(reader, nil, visit)
+}
+
+// ScanChunksAfter is ScanChunks for the keys above lastKey, which may be empty.
+func ScanChunksAfter(reader pebble.Reader, lastKey []byte, visit func(chunk []byte) error) error {
+	startKey := slices.Concat(lastKey, []byte{0})
+	if bytes.Compare(startKey, stateStartKey) < 0 {
+		startKey = stateStartKey
+	}
+	if bytes.Compare(startKey, stateEndKey) >= 0 {
+		return errcode.New(errcode.Invalid, "lastKey is above the keys of the catalog")
+	}
+	iterator, err := reader.NewIter(&pebble.IterOptions{LowerBound: startKey, UpperBound: stateEndKey})
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,8 @@ type LogRetention struct {
 	RetainedCount uint64
 	// SnapshotIndexes maps each member that is receiving a snapshot, or catching up after one, to its index.
 	SnapshotIndexes map[quorum.MemberID]uint64
+	// PinnedIndexes are those of the LearnerSnapshots. Followers keep the log after them too, because they may become the leader.
+	PinnedIndexes []uint64
 }
 
 // PlanTruncation returns the last index to delete once a tenth of the retained length can go, and otherwise 0.
@@ -22,6 +24,11 @@ func (r *LogRetention) PlanTruncation(truncatedIndex, appliedIndex uint64, getPr
 		return 0
 	}
 	index := appliedIndex - r.RetainedCount
+	for _, pinnedIndex := range r.PinnedIndexes {
+		if pinnedIndex+maxRetentionFactor*r.RetainedCount > appliedIndex {
+			index = min(index, pinnedIndex)
+		}
+	}
 	for member, snapshotIndex := range r.SnapshotIndexes {
 		progress, isMember := getProgress(member)
 		if neededIndex := max(snapshotIndex, progress.Match); isMember && neededIndex+maxRetentionFactor*r.RetainedCount > appliedIndex {

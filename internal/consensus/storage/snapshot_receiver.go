@@ -1,18 +1,30 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
-// SnapshotChunk is one part of a snapshot. Sequence 0 starts a transfer, and an empty Chunk ends it.
+// SnapshotChunk is one part of a snapshot. Sequence 0 starts or resumes a transfer, and an empty Chunk ends it.
+// TransferID is never 0, and is equal only for transfers of the same state.
 type SnapshotChunk struct {
 	TransferID uint64
 	Sequence   int
 	Applied    Applied
 	Chunk      []byte
+}
+
+// SnapshotProgress answers the first chunk of a transfer that the receiver has begun before, with this sender or another.
+// It is empty in every other answer, and from release 0.5.0.
+type SnapshotProgress struct {
+	// NextSequence is that of the next chunk, which must begin after LastKey.
+	NextSequence int    `cbor:",omitempty"`
+	LastKey      []byte `cbor:",omitempty"`
+	// IsComplete means that the receiver has the whole snapshot.
+	IsComplete bool `cbor:",omitempty"`
 }
 
 // IncomingSnapshot is a transfer in progress.
@@ -31,24 +43,36 @@ type SnapshotReceiver struct {
 	// lock guards transfer. It is taken before the node's applyLock.
 	lock     wait.Mutex
 	transfer *IncomingSnapshot
+	// completedID is the TransferID of the last complete transfer.
+	completedID uint64
 }
 
 // ReceiveChunk calls install when the transfer is complete, and then discards its files. It refuses once member has ended.
-func (r *SnapshotReceiver) ReceiveChunk(member context.Context, request *SnapshotChunk, install func(*IncomingSnapshot) error) error {
+// After an error of install, the transfer can be resumed.
+func (r *SnapshotReceiver) ReceiveChunk(member context.Context, request *SnapshotChunk, install func(*IncomingSnapshot) error) (SnapshotProgress, error) {
 	r.lock.Lock()
 	defer r.lock.Unlock()
-	if member.Err() != nil {
+	switch transfer := r.transfer; {
+	case member.Err() != nil:
 		// The appender may still use the files of the previous transfer.
-		return errcode.New(errcode.Unavailable, "the catalog member has stopped: %v", context.Cause(member))
-	}
-	if request.Sequence == 0 {
+		return SnapshotProgress{}, errcode.New(errcode.Unavailable, "the catalog member has stopped: %v", context.Cause(member))
+	case request.Sequence > 0:
+	case request.TransferID == r.completedID:
+		return SnapshotProgress{IsComplete: true}, nil
+	case transfer != nil && transfer.transferID == request.TransferID && transfer.Applied.Position == request.Applied.Position:
+		return SnapshotProgress{NextSequence: transfer.nextSequence, LastKey: bytes.Clone(transfer.Builder.lastKey)}, nil
+	default:
 		r.DiscardTransfer()
 		builder, err := r.Database.NewTableBuilder()
 		if err != nil {
-			return err
+			return SnapshotProgress{}, err
 		}
 		r.transfer = &IncomingSnapshot{transferID: request.TransferID, Applied: request.Applied, Builder: builder, Installed: make(chan struct{})}
 	}
+	return SnapshotProgress{}, r.addChunk(request, install)
+}
+
+func (r *SnapshotReceiver) addChunk(request *SnapshotChunk, install func(*IncomingSnapshot) error) error {
 	transfer := r.transfer
 	if transfer == nil || transfer.transferID != request.TransferID || transfer.nextSequence != request.Sequence {
 		return errcode.New(errcode.Stale, "the member does not expect chunk %d of this catalog snapshot", request.Sequence)
@@ -64,6 +88,7 @@ func (r *SnapshotReceiver) ReceiveChunk(member context.Context, request *Snapsho
 	if err := install(transfer); err != nil {
 		return err
 	}
+	r.completedID = transfer.transferID
 	r.DiscardTransfer()
 	return nil
 }

@@ -30,10 +30,11 @@ func TestSnapshotReceiverTakesOnlyTheNextChunkOfTheLatestTransfer(t *testing.T) 
 	receiver := SnapshotReceiver{Database: NewDatabase(vfs.NewMem(), "catalog", MaxMemTableSize, slog.New(slog.DiscardHandler), func(error) {})}
 	var installedIDs []uint64
 	receiveChunk := func(transferID uint64, sequence int, chunk []byte) error {
-		return receiver.ReceiveChunk(t.Context(), &SnapshotChunk{TransferID: transferID, Sequence: sequence, Chunk: chunk}, func(transfer *IncomingSnapshot) error {
+		_, err := receiver.ReceiveChunk(t.Context(), &SnapshotChunk{TransferID: transferID, Sequence: sequence, Chunk: chunk}, func(transfer *IncomingSnapshot) error {
 			installedIDs = append(installedIDs, transfer.transferID)
 			return nil
 		})
+		return err
 	}
 	chunk := AppendRecord(nil, []byte("key"), []byte("value"))
 	require.NoError(t, receiveChunk(1, 0, chunk))
