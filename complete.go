@@ -76,6 +76,10 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 		}
 	}
 	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog()}
+	request.Source, err = c.makeCopySource(ctx, options.Conditions)
+	if err != nil {
+		return nil, err
+	}
 	request.RecordsWriteDuration = options.RecordWriteDuration
 	request.Parts = convertSlice(records, func(record catalog.Part) catalog.PartReference { return record.ComputeReference() })
 	// A list without appended parts may be from before the end of the upgrade, when no manifest may be written.

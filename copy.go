@@ -63,7 +63,19 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 			return ObjectInfo{}, err
 		}
 	}
-	if info, err = c.encodeAgain(ctx, source, bucket, key, options.Metadata, options.Tags, options.Conditions); err != nil || !options.Move {
+	options.CopiedFrom = &from
+	options.movesSource = options.Move
+	recorded, err := c.makeCopySource(ctx, options.Conditions)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	isAtomicMove := options.Move && recorded != nil && bucket == from.Bucket
+	if isAtomicMove {
+		options.sourceTags = from.TagsID
+		defer c.versions.Remove(from.Bucket, from.Key)
+	}
+	info, err = c.encodeAgain(ctx, source, bucket, key, options.Metadata, options.Tags, options.Conditions)
+	if err != nil || !options.Move || isAtomicMove {
 		return info, err
 	}
 	results, err := c.DeleteObjects(ctx, from.Bucket, []Deletion{{Key: from.Key, IfMatch: source.record.ID, IfTags: &from.TagsID}})
@@ -74,6 +86,34 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 		return info, fmt.Errorf("the copy is stored, but its source may not be deleted: %w", err)
 	}
 	return info, nil
+}
+
+// makeCopySource returns the catalog's form of conditions.CopiedFrom. It returns nil before catalog format 6, which records no source.
+func (c *Client) makeCopySource(ctx context.Context, conditions Conditions) (*catalog.CopySource, error) {
+	from := conditions.CopiedFrom
+	if from == nil {
+		return nil, nil
+	}
+	err := runCatalog(ctx, c, c.cluster.Catalog.RequireFormat6, "the source of a copy")
+	if errors.Is(err, ErrPrecondition) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return &catalog.CopySource{Bucket: from.Bucket, Key: from.Key, Version: from.Version, Size: from.Size, IsMoved: conditions.movesSource}, nil
+}
+
+// RecordPartSource precedes the PutPart of bytes of source. It has the effect of Conditions.CopiedFrom on the upload and on its version.
+func (c *Client) RecordPartSource(ctx context.Context, upload Upload, source ObjectInfo) error {
+	return c.recordPartSource(ctx, upload, Conditions{CopiedFrom: &source})
+}
+
+func (c *Client) recordPartSource(ctx context.Context, upload Upload, conditions Conditions) error {
+	source, err := c.makeCopySource(ctx, conditions)
+	if source == nil {
+		return err
+	}
+	return runCatalog(ctx, c, c.cluster.Catalog.RecordPartSource, catalog.PartSourceRequest{Upload: upload.toCatalog(), Source: *source})
 }
 
 // checkDeletable refuses before the transfer of a move what its delete would refuse.

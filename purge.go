@@ -44,6 +44,8 @@ type PurgeRecord struct {
 	Holders map[string][]string
 	// HolderVersions is like Holders, for keys that also have other contents, which a purge of them would erase.
 	HolderVersions map[string][]HolderVersion
+	// Copies is like Holders, for versions in other buckets and for unfinished uploads.
+	Copies map[string][]PurgedCopy
 	// LockedVersions have not been removed. Only the admin grant reads them, and each is purged when its lock ends.
 	LockedVersions []LockedVersion
 	// ServerCount counts the servers of the cluster, all of which are asked.
@@ -64,6 +66,17 @@ type PurgeRecord struct {
 type HolderVersion struct {
 	Key     string
 	Version VersionID
+}
+
+// PurgedCopy is a version or an unfinished upload with a copy of bytes of a purged key. It is zero for all copies in buckets
+// that the client may not read.
+type PurgedCopy struct {
+	Bucket, Key string
+	// Upload is set in place of Version for an unfinished upload.
+	Version VersionID
+	Upload  UploadID
+	// HasOtherContents means that a purge of Key would also erase other contents.
+	HasOtherContents bool
 }
 
 // LockedVersion is a version that a purge has left withdrawn.
@@ -96,7 +109,7 @@ type purge struct {
 //
 // It returns ErrNotFound if there was nothing to remove or to confirm. If a server has not confirmed within the timeout, it
 // returns the record and ErrUnavailable. That server erases its shares when it returns, and a repeated Purge confirms it.
-// While another key shares the bytes, it returns the record and ErrPrecondition; purge the record's Holders, delete its HolderVersions, and repeat it.
+// While another key shares the bytes, or has a copy that Coset has made, it returns the record and ErrPrecondition; purge the record's Holders and Copies, delete its HolderVersions, and repeat it.
 // It returns the record and ErrLocked if the record has LockedVersions.
 func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOptions) (PurgeRecord, error) {
 	p := &purge{Client: c, failures: map[topology.ServerID]error{}}
@@ -144,6 +157,8 @@ func (c *Client) Purge(ctx context.Context, bucket, key string, options PurgeOpt
 		return *record, errcode.New(errcode.Precondition, "the keys are removed, but the bytes of %q are not erased, because version %s of the key %q shares them; "+
 			"that key also has other contents, so remove only this version with coset rm --version if it is still listed, and repeat this purge after the retention of %s",
 			key, holder.Version, holder.Key, c.GetRetention())
+	case len(record.Copies) > 0:
+		return *record, newCopyError(record.Copies)
 	case len(names) > 0 && hasMatch:
 		return *record, newUnconfirmedError("the keys are removed", "their shares")
 	case len(names) > 0:
@@ -170,6 +185,26 @@ func newSharedError(holders map[string][]string) error {
 		"purge that too, and repeat this purge", key, holder)
 }
 
+func newCopyError(copies map[string][]PurgedCopy) error {
+	key := slices.Min(slices.Collect(maps.Keys(copies)))
+	first := copies[key][0]
+	holder := fmt.Sprintf("the key %q in bucket %q", first.Key, first.Bucket)
+	advice := "purge that too"
+	switch {
+	case first.Bucket == "":
+		holder = "a bucket that you may not read"
+		advice = "a client with the admin grant on all buckets can name it; have it purged"
+	case first.Upload != UploadID{}:
+		holder = fmt.Sprintf("the unfinished upload %s of %s", first.Upload, holder)
+		advice = "abort that, or purge its key"
+	case first.HasOtherContents:
+		holder = fmt.Sprintf("version %s of %s", first.Version, holder)
+		advice = "that key also has other contents, so remove only this version with coset rm --version if it is still listed, wait for the retention"
+	}
+	return errcode.New(errcode.Precondition, "the keys are removed, but the bytes of %q are not erased, because %s has a copy of them; %s, and repeat this purge",
+		key, holder, advice)
+}
+
 // listSelections puts the prefix first, so that a client without its grant removes nothing.
 func (o PurgeOptions) listSelections(bucket, key string) []catalog.PurgeRequest {
 	selection := catalog.PurgeRequest{Bucket: bucket, Key: key, IsPrefix: o.Recursive && (key == "" || strings.HasSuffix(key, "/"))}
@@ -194,6 +229,9 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 			}
 			for _, shared := range page.Shared {
 				keys[shared.Key] = true
+			}
+			for _, holder := range page.Copies {
+				keys[holder.Shared.Key] = true
 			}
 			// An empty page whose Next has no ID stands for a retention of format 1, which has no key.
 			if page.Next == nil || len(page.Segments) == 0 && page.Next.ID == (segment.ID{}) {
@@ -268,22 +306,25 @@ func (p *purge) removeRecords(ctx context.Context, request catalog.PurgeRequest)
 // confirmSelection lists the purged segments until none is left, or until the end of a pass in which a server has failed.
 func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeRequest) error {
 	request := catalog.ListPurgedRequest{Purge: selection}
-	// shared and isPassEmpty describe the present pass over the selection.
+	// shared, copies and isPassEmpty describe the present pass over the selection.
 	var shared []catalog.SharedSegment
+	var copies []catalog.CopyHolder
 	for progressTime, isPassEmpty := time.Now(), true; ; {
 		page, err := callCatalog(ctx, p.Client, p.cluster.Catalog.ListPurged, request)
 		if err != nil {
 			return err
 		}
 		shared = append(shared, page.Shared...)
+		copies = append(copies, page.Copies...)
 		// A page that ends at a segment which is not dead yet may be followed by new entries before its cursor.
-		isPassEmpty = isPassEmpty && len(page.Segments) == 0 && (page.Next == nil || len(page.Shared) >= catalog.MaxListLimit || page.IsAtReadLimit)
+		isPassEmpty = isPassEmpty && len(page.Segments) == 0 && (page.Next == nil || len(page.Shared) >= catalog.MaxListLimit || page.IsFull)
 		switch {
 		case len(page.Segments) > 0:
 			err = p.confirmSegments(ctx, selection.Bucket, page.Segments)
 			progressTime = time.Now()
 		case page.Next == nil && isPassEmpty:
 			p.recordHolders(shared)
+			p.recordCopies(copies)
 			return nil
 		case isPassEmpty:
 			progressTime = time.Now()
@@ -294,16 +335,24 @@ func (p *purge) confirmSelection(ctx context.Context, selection catalog.PurgeReq
 		}
 		if err != nil || page.Next == nil && len(p.failures) > 0 {
 			p.recordHolders(shared)
+			p.recordCopies(copies)
 			return err
 		}
 		if request.Start = page.Next; page.Next == nil {
-			shared, isPassEmpty = nil, true
+			shared, copies, isPassEmpty = nil, nil, true
 		}
 	}
 }
 
 func (p *purge) recordHolders(segments []catalog.SharedSegment) {
+	isLocked := map[VersionID]bool{}
+	for _, locked := range p.record.LockedVersions {
+		isLocked[locked.Version] = true
+	}
 	for _, shared := range segments {
+		if isLocked[shared.Version] {
+			continue // The record names it already.
+		}
 		if p.record.Holders == nil {
 			p.record.Holders, p.record.HolderVersions = map[string][]string{}, map[string][]HolderVersion{}
 		}
@@ -314,6 +363,24 @@ func (p *purge) recordHolders(segments []catalog.SharedSegment) {
 			}
 		} else if holders := p.record.Holders[shared.Key]; !slices.Contains(holders, shared.Holder) {
 			p.record.Holders[shared.Key] = append(holders, shared.Holder)
+		}
+	}
+}
+
+func (p *purge) recordCopies(holders []catalog.CopyHolder) {
+	for _, holder := range holders {
+		if p.record.Copies == nil {
+			p.record.Copies = map[string][]PurgedCopy{}
+		}
+		shared := holder.Shared
+		found := PurgedCopy{Bucket: holder.Bucket, Key: shared.Holder, HasOtherContents: shared.HasOtherContents}
+		if holder.IsUpload {
+			found.Upload = shared.Version
+		} else {
+			found.Version = shared.Version
+		}
+		if copies := p.record.Copies[shared.Key]; !slices.Contains(copies, found) {
+			p.record.Copies[shared.Key] = append(copies, found)
 		}
 	}
 }

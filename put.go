@@ -43,6 +43,12 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 
 // commitVersion completes and sends request, which has the key and the segments. startedAt is that of PutOptions.
 func (c *Client) commitVersion(ctx context.Context, request catalog.CommitRequest, conditions Conditions, tags Tags, startedAt time.Time) (summary *catalog.VersionSummary, err error) {
+	if request.Original == nil {
+		request.Source, err = c.makeCopySource(ctx, conditions)
+	}
+	if err != nil {
+		return nil, err
+	}
 	err = c.commitWithTags(ctx, request.Key, &request.Head, tags, conditions, func(ctx context.Context, written *catalog.WrittenSegment) (err error) {
 		if request.Condition, request.Tags = conditions.toCatalog(), written; !startedAt.IsZero() {
 			request.WriteDuration = time.Since(startedAt)

@@ -145,6 +145,10 @@ func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key s
 	if err != nil {
 		return ObjectInfo{}, err
 	}
+	if err := c.recordPartSource(ctx, upload, conditions); err != nil {
+		_ = c.AbortUpload(context.WithoutCancel(ctx), upload) // If this fails, the upload expires.
+		return ObjectInfo{}, err
+	}
 	transfers, transferContext := errgroup.WithContext(ctx)
 	transfers.SetLimit(rewriteConcurrency)
 	parts, nextOffset := object.ListParts(), int64(0)

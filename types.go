@@ -126,7 +126,12 @@ type Conditions struct {
 	WriterSession uint64
 	// Lock is that of the new version. It needs what SetLock needs. Its Retention, unless zero, replaces the bucket's default.
 	Lock Lock
+	// CopiedFrom, unless nil, is the version whose bytes the write contains. A purge of that key then names the new version, and stays
+	// unconfirmed while it exists. The write fails with ErrNotFound or ErrLocked if the source was purged meanwhile. Copy sets it by itself.
+	CopiedFrom *ObjectInfo
 
+	// movesSource is set by a move that encodes CopiedFrom again.
+	movesSource bool
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
 	// sourceTags is that of the version that a rewrite or a move replaces.

@@ -126,6 +126,8 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditWrite, m.RegisterPart.Part.Record.Descriptor.Bucket, m.RegisterPart.Key}
 	case m.ExtendUpload != nil:
 		return Access{AuditWrite, m.ExtendUpload.Extent.Record.Descriptor.Bucket, m.ExtendUpload.Key}
+	case m.RecordPartSource != nil:
+		return Access{AuditWrite, m.RecordPartSource.Upload.Bucket, m.RecordPartSource.Upload.Key}
 	case m.RenewStream != nil:
 		return Access{AuditWrite, m.RenewStream.Bucket, m.RenewStream.Key}
 	case m.CompleteUpload != nil:

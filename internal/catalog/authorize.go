@@ -49,6 +49,8 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return m.Purge.Authorize(peer)
 	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil, m.SetTags != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
+	case m.RecordPartSource != nil:
+		return requireWriter(peer, m.RecordPartSource.Upload.Bucket)
 	case m.AddNames != nil:
 		return RequireCopier(peer, m.AddNames.Bucket)
 	case m.CreateBucket != nil, m.DeleteBucket != nil, m.ConfigureBucket != nil, m.CreateGrant != nil, m.RevokeGrant != nil, m.SetLock != nil:

@@ -118,8 +118,58 @@ type Original struct {
 	IsMoved bool `cbor:"3,keyasint,omitempty"`
 }
 
+// MaxCopySetCount is the most files from which one version descends, by copies across buckets and by copies of parts.
+const MaxCopySetCount = 2 * MaxPartCount
+
+// CopySource is the version whose bytes a write encodes again. It may be kept, or in its retention. It needs format 6, and the right to read it.
+type CopySource struct {
+	Bucket  string `cbor:"1,keyasint"`
+	Key     string `cbor:"2,keyasint"`
+	Version Tag    `cbor:"3,keyasint"`
+	Size    int64  `cbor:"4,keyasint,omitempty"`
+	// IsMoved makes a commit or completion in Bucket delete Key too. After one in another bucket, the client deletes it.
+	IsMoved bool `cbor:"5,keyasint,omitempty"`
+}
+
+// PartSourceRequest states that a part of Upload gets bytes of Source.
+type PartSourceRequest struct {
+	Upload UploadReference `cbor:"1,keyasint"`
+	Source CopySource      `cbor:"2,keyasint"`
+}
+
+// GetCopySource returns nil unless the mutation names one.
+func (m *Mutation) GetCopySource() *CopySource {
+	switch {
+	case m.Commit != nil:
+		return m.Commit.Source
+	case m.CompleteUpload != nil:
+		return m.CompleteUpload.Source
+	case m.RecordPartSource != nil:
+		return &m.RecordPartSource.Source
+	default:
+		return nil
+	}
+}
+
+func (m *Mutation) validateCopySource() error {
+	source := m.GetCopySource()
+	if source == nil {
+		return nil
+	}
+	if m.Commit != nil && m.Commit.Original != nil {
+		return newInvalidError("a copy has both a source that it shares and one that it encodes again")
+	}
+	if movedKey, isMove := m.GetMovedKey(); isMove && movedKey == m.DescribeAccess().Key {
+		return newInvalidError("a move of key %q has the same key as its destination", movedKey)
+	}
+	return cmp.Or(ValidateBucketName(source.Bucket), ValidateKey(source.Key))
+}
+
 // GetMovedKey returns the key that the mutation deletes besides the one that it writes.
 func (m *Mutation) GetMovedKey() (key string, isMove bool) {
+	if source := m.GetCopySource(); source != nil && m.RecordPartSource == nil {
+		return source.Key, source.IsMoved && source.Bucket == m.DescribeAccess().Bucket
+	}
 	if m.Commit == nil || m.Commit.Original == nil || !m.Commit.Original.IsMoved {
 		return "", false
 	}

@@ -167,7 +167,10 @@ func (m *Mutation) ListGrantableKeys() (keys []string) {
 			return nil
 		}
 	}
-	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil || m.SetTags != nil {
+	if movedKey, isMove := m.GetMovedKey(); isMove {
+		return []string{m.DescribeAccess().Key, movedKey}
+	}
+	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil || m.SetTags != nil || m.RecordPartSource != nil {
 		return []string{m.DescribeAccess().Key}
 	}
 	return nil

@@ -87,6 +87,9 @@ type Mutation struct {
 	RevokeGrant *grant.Revocation   `cbor:"91,keyasint,omitempty"`
 	AddNames    *AddNamesRequest    `cbor:"92,keyasint,omitempty"`
 
+	// RecordPartSource needs format 6.
+	RecordPartSource *PartSourceRequest `cbor:"160,keyasint,omitempty"`
+
 	// SetTags needs format 5.
 	SetTags *SetTagsRequest `cbor:"120,keyasint,omitempty"`
 	// SetLock needs format 5.

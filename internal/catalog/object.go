@@ -139,6 +139,8 @@ type CommitRequest struct {
 	Manifest *ManifestSummary `cbor:",omitempty"`
 	// Original is set if Head is a copy. Manifest then has the sources of that version, and the commit has no stream.
 	Original *Original `cbor:",omitempty"`
+	// Source is set if the version is a copy that shares no segment.
+	Source *CopySource `cbor:",omitempty"`
 	// Tags, if set, seals the version's tags.
 	Tags *WrittenSegment `cbor:",omitempty"`
 }

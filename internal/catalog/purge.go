@@ -59,6 +59,8 @@ type ListPurgedRequest struct {
 	Start *PurgedSegment
 	// AcceptsShared is always set. Without it, a page ends before a shared segment, as before any that is not dead yet.
 	AcceptsShared bool `cbor:",omitempty"`
+	// AcceptsCopies is always set. Without it, PurgedPage.Copies are in Shared, with only their Key.
+	AcceptsCopies bool `cbor:",omitempty"`
 	// Kind selects another listing than that of the purged segments. It needs format 5.
 	Kind FormerKeyKind `cbor:",omitempty"`
 }
@@ -87,8 +89,39 @@ type PurgedPage struct {
 	Segments []PurgedSegment
 	Next     *PurgedSegment
 	Shared   []SharedSegment `cbor:",omitempty"`
-	// IsAtReadLimit means that the page ends because the search for Shared has read too many records.
-	IsAtReadLimit bool `cbor:",omitempty"`
+	// Copies holds the holders that a SharedSegment cannot name. It is empty before format 6.
+	Copies []CopyHolder `cbor:",omitempty"`
+	// IsFull means that the page does not end at a segment that has yet to die, although Shared is not full.
+	IsFull bool `cbor:",omitempty"`
+}
+
+// CopyHolder is a version in another bucket, or an unfinished upload, with a copy of bytes of a purged key. Only SharedSegment.Key is
+// set for a caller who may not read Bucket.
+type CopyHolder struct {
+	Shared SharedSegment `cbor:"1,keyasint"`
+	Bucket string        `cbor:"2,keyasint,omitempty"`
+	// IsUpload means that Shared.Version is the ID of an upload.
+	IsUpload bool `cbor:"3,keyasint,omitempty"`
+}
+
+// HideHolders leaves of each holder in a bucket that peer may not read only that it exists. bucket is that of the purge.
+func (p *PurgedPage) HideHolders(peer *identity.Peer, bucket string) {
+	if !peer.CanRead(bucket) {
+		for index := range p.Shared {
+			p.Shared[index] = SharedSegment{Key: p.Shared[index].Key}
+		}
+	}
+	var copies []CopyHolder
+	isHidden := map[string]bool{}
+	for _, holder := range p.Copies {
+		if key := holder.Shared.Key; peer.CanRead(holder.Bucket) {
+			copies = append(copies, holder)
+		} else if !isHidden[key] {
+			isHidden[key] = true
+			copies = append(copies, CopyHolder{Shared: SharedSegment{Key: key}})
+		}
+	}
+	p.Copies = copies
 }
 
 // ConfirmErasureRequest states that no server stores a share of Segments.

@@ -14,7 +14,7 @@ type Ticket struct {
 
 // NeedsTicket is false for a mutation that overwrites nothing, or that is conditional on exactly what it replaces.
 func (m *Mutation) NeedsTicket() bool {
-	if m.IsForRenewal() {
+	if m.IsForRenewal() || m.RecordPartSource != nil {
 		return false
 	}
 	if m.ExtendUpload != nil {

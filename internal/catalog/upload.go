@@ -147,8 +147,9 @@ type CompleteUploadRequest struct {
 	RecordsWriteDuration bool `cbor:",omitempty"`
 	// Manifest is set if Head seals a manifest, which it must if any of Parts is appended.
 	Manifest *ManifestSummary `cbor:",omitempty"`
-	// Tags is that of a CommitRequest.
-	Tags *WrittenSegment `cbor:",omitempty"`
+	// Tags and Source are those of a CommitRequest.
+	Tags   *WrittenSegment `cbor:",omitempty"`
+	Source *CopySource     `cbor:",omitempty"`
 }
 
 // ListPartsRequest selects a page of the parts of an unfinished upload.

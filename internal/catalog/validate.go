@@ -18,7 +18,7 @@ func (m *Mutation) Validate(config *topology.Config) error {
 	if count := m.CountOperations(); count != 1 {
 		return newInvalidError("a mutation has %d operations that this release knows; expected 1", count)
 	}
-	if err := cmp.Or(m.checkScopes(), m.validateTags(config), m.validateWrittenLock()); err != nil {
+	if err := cmp.Or(m.checkScopes(), m.validateTags(config), m.validateWrittenLock(), m.validateCopySource()); err != nil {
 		return err
 	}
 	if written := m.GetWrittenSegment(); written != nil && written.Record.Descriptor.IsCopy != (m.Commit != nil && m.Commit.Original != nil) {
@@ -39,6 +39,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 			part.validate(config, part.Record.PartNumber))
 	case m.CompleteUpload != nil:
 		return m.CompleteUpload.validate(config)
+	case m.RecordPartSource != nil:
+		return m.RecordPartSource.Upload.Validate()
 	case m.AbortUpload != nil:
 		return m.AbortUpload.Validate()
 	case m.SetTags != nil:

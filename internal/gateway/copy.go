@@ -136,6 +136,7 @@ func (g *Gateway) copyObject(r *request) error {
 			return err
 		}
 	}
+	r.copiedFrom = new(source.GetInfo())
 	var replacedVersion coset.VersionID
 	if source.isDestination {
 		replacedVersion = source.GetInfo().Version

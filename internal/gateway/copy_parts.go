@@ -56,9 +56,16 @@ func (g *Gateway) copyPart(r *request) error {
 	if err != nil {
 		return err
 	}
+	upload, err := r.parseUpload()
+	if err != nil {
+		return err
+	}
 	var part coset.PartInfo
 	var value checksum.Value
 	err = r.runWithKeepAlive(func() (err error) {
+		if err := g.client.RecordPartSource(r.Context(), upload, source.GetInfo()); err != nil {
+			return err
+		}
 		part, value, err = g.storePart(r, checksum.NewReader(reader, bytes.Length), nil, metadata)
 		return err
 	})

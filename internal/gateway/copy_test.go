@@ -182,14 +182,29 @@ func checkCopySharesItsSource(f *fixture) {
 	data := generateBytes(1, 3<<20)
 	expected := base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)))
 	f.putObject("source", data, "X-Amz-Meta-Sample", "17", "X-Amz-Checksum-Crc32", expected)
-	countSharers := func(key string) int {
+	requirePurge := func(key string, erasedSegmentCount int, holders ...string) {
 		record, _ := f.client.Purge(f.Context(), f.bucket, key, coset.PurgeOptions{})
-		return len(record.Holders[key])
+		require.Equal(f, erasedSegmentCount, record.SegmentCounts[key])
+		require.ElementsMatch(f, holders, record.Holders[key])
 	}
 	f.putObject("copy", nil, "X-Amz-Copy-Source", f.bucket+"/source")
 	f.putObject("other-checksum", nil, "X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Checksum-Algorithm", "SHA256")
 	require.Equal(f, f.readSealedMetadata("source"), f.readSealedMetadata("copy"))
-	require.Equal(f, []int{0, 1}, []int{countSharers("other-checksum"), countSharers("source")})
+	requirePurge("other-checksum", 1, "source", "copy")
+	requirePurge("source", 0, "copy")
 	f.other.requireContents("copy", data)
 	require.Equal(f, expected, f.requireStatus(http.StatusOK, "HEAD", "copy", nil, "X-Amz-Checksum-Mode", "ENABLED").Header.Get("x-amz-checksum-crc32"))
+}
+
+func checkPurgeNamesEncodedCopies(f *fixture) {
+	f.putObject("patient", []byte("genome"), "X-Amz-Meta-Sample", "17")
+	f.requireStatus(http.StatusOK, "PUT", "without-metadata", nil, "X-Amz-Copy-Source", f.bucket+"/patient", "X-Amz-Metadata-Directive", "REPLACE")
+	upload := f.createUpload("in-parts")
+	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(f.copyPart(upload, 1, "patient", "0-5")))
+	f.copyPart(f.createUpload("unfinished"), 1, "patient", "0-2")
+	record, err := f.client.Purge(f.Context(), f.bucket, "patient", coset.PurgeOptions{})
+	require.ErrorIs(f, err, coset.ErrPrecondition)
+	require.ElementsMatch(f, []string{"without-metadata", "in-parts"}, record.Holders["patient"])
+	require.Len(f, record.Copies["patient"], 1)
+	require.Equal(f, "unfinished", record.Copies["patient"][0].Key)
 }

@@ -55,6 +55,7 @@ func (g *Gateway) resolveObjectConditions(r *request, replacedVersion coset.Vers
 	conditions.MayStartMove = replacedVersion != coset.VersionID{} && r.mayBeMoving()
 	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	conditions.Lock = r.lock
+	conditions.CopiedFrom = r.copiedFrom
 	return conditions, err
 }
 

@@ -61,6 +61,8 @@ type request struct {
 	session auth.Session
 	// lock is what the headers of a write ask for.
 	lock coset.Lock
+	// copiedFrom is the source of a CopyObject, or nil.
+	copiedFrom *coset.ObjectInfo
 	// deletedKeys holds the keys of a DeleteObjects that were deleted.
 	deletedKeys []string
 }

@@ -32,6 +32,5 @@ For 2 GB that the AWS CLI stored in parts of 8 MiB, a new `coset mv` process sen
 ## Not done
 
 - `UploadPartCopy`, and so `aws s3 cp` and `mv` above 8 MiB, still move the data. So does a recipient's rename.
-- A purge names only keys that share segments. A copy that was encoded again, or whose original was rewritten, is not found.
+- [Copy sets](copy-sets.md) cover the copies that were encoded again.
 - A recipient can read a copy only while the lab that signed its statements may read the bucket, or after `grant create` is repeated.
-- A list of keys to purge that has both a file and its copy may need a second run.

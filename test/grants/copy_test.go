@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -125,5 +126,25 @@ func TestDryRunOfPurgeListsRenamedKeys(t *testing.T) {
 		}
 		f.owner.runCommand(0, "rm -r --purge genomes/new")
 		f.owner.runCommand(3, "rm -r --purge --dry-run genomes/old")
+	})
+}
+
+func TestPurgeNamesTheCopiesOfRecipients(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "put - genomes/shared/patient")
+		f.owner.runCommand(0, "put - genomes/private/patient")
+		f.createGrant("shared/", "read,write,list", "1h")
+		f.visitor.runCommand(0, "cp genomes/shared/patient genomes/shared/copy")
+		f.visitor.runCommand(0, "mv genomes/shared/copy genomes/shared/moved")
+		record, err := f.owner.client.Purge(f.Context(), "genomes", "shared/patient", coset.PurgeOptions{})
+		require.ErrorIs(f, err, coset.ErrPrecondition)
+		require.Contains(f, record.Holders["shared/patient"], "shared/moved")
+
+		// A lab cannot keep the purge of a file unconfirmed that it may not read.
+		private, err := f.owner.client.Stat(f.Context(), "genomes", "private/patient")
+		require.NoError(f, err)
+		options := coset.PutOptions{Conditions: coset.Conditions{CopiedFrom: &private}}
+		_, err = f.visitor.client.Put(f.Context(), "genomes", "shared/claimed", strings.NewReader(""), options)
+		require.ErrorIs(f, err, coset.ErrPermission)
 	})
 }

@@ -32,6 +32,15 @@ func (c *Client) Delete(ctx context.Context, request catalog.DeleteRequest) ([]c
 	return results, nil
 }
 
+// RecordPartSource precedes the transfer of a part that is a copy. It needs format 6.
+func (c *Client) RecordPartSource(ctx context.Context, request catalog.PartSourceRequest) error {
+	_, err := c.executeMutation(ctx, &catalog.Mutation{RecordPartSource: &request})
+	if errcode.GetCode(err) == errcode.OutcomeUnknown {
+		return errcode.New(errcode.Unavailable, "%v", err) // The request changes no version and no part.
+	}
+	return err
+}
+
 // SetTags replaces the tags of a version. Its errors are those of Commit.
 func (c *Client) SetTags(ctx context.Context, request catalog.SetTagsRequest) error {
 	_, err := c.executeMutation(ctx, &catalog.Mutation{SetTags: &request})

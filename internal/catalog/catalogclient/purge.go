@@ -24,6 +24,7 @@ func (c *Client) Purge(ctx context.Context, request catalog.PurgeRequest) (*cata
 // segment may be added to earlier pages. The last page waits for the bucket's segments that format 1 retired without their key.
 func (c *Client) ListPurged(ctx context.Context, request catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
 	request.AcceptsShared = true
+	request.AcceptsCopies = true
 	return queryVoters(ctx, c, catalog.PurgedEndpoint, &request, findEqualValue)
 }
 

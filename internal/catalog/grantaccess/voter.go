@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/grant/enforcer"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -133,6 +134,17 @@ func (v *Voter) VerifyMutation(peer *identity.Peer, mutation *catalog.Mutation) 
 		}
 	}
 	return nil
+}
+
+// CheckCopySource is the leader's check of the format, and that peer may read source. Otherwise any lab could keep a purge unconfirmed.
+func (v *Voter) CheckCopySource(ctx context.Context, clusterMap *topology.Map, peer *identity.Peer, source *catalog.CopySource) error {
+	if err := clusterMap.RequireFormat6("the source of a copy"); err != nil {
+		return errcode.New(errcode.Invalid, "%v", err)
+	}
+	if peer.CanRead(source.Bucket) {
+		return nil
+	}
+	return v.Check(ctx, func(d *Decision) error { return d.checkKey(peer.Name, source.Bucket, source.Key, grant.Read) })
 }
 
 // verifyOwnKey returns the key of certificates, if they are valid and have the name and the key of peer. A limited key can certify anyone's

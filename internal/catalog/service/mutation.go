@@ -64,6 +64,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.grants.VerifyMutation(peer, mutation); err != nil {
 		return nil, err
 	}
+	if source := mutation.GetCopySource(); source != nil {
+		if err := s.grants.CheckCopySource(ctx, s.getMap(), peer, source); err != nil {
+			return nil, err
+		}
+	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
 		if err := s.host.CheckConfig(config); err != nil {

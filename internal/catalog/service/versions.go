@@ -36,10 +36,8 @@ func (s *Service) registerVersionQueries() {
 		},
 		func(view *queries.View, peer *identity.Peer, request *catalog.ListPurgedRequest) (*catalog.PurgedPage, error) {
 			page, err := view.ListPurged(request, peer.CanAdminister(request.Purge.Bucket))
-			if err == nil && !peer.CanRead(request.Purge.Bucket) {
-				for index := range page.Shared {
-					page.Shared[index] = catalog.SharedSegment{Key: page.Shared[index].Key}
-				}
+			if err == nil {
+				page.HideHolders(peer, request.Purge.Bucket)
 			}
 			return page, err
 		})

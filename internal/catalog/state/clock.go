@@ -70,11 +70,23 @@ func (t *execution) runDueTasks(budget int) int {
 			t.TrimChanges(due.Trim)
 		} else if due.Expiry != nil {
 			budget = t.ExpireVersions(due.Expiry, budget)
-		} else if budget = t.EndRetention(due, budget); budget <= 0 {
+		} else if budget = t.runResumableTask(due, budget); budget <= 0 {
 			break
 		}
 		t.DeleteRecord(key)
 		budget--
 	}
 	return budget
+}
+
+// runResumableTask returns what is left of budget. If nothing is, the task runs again in the next tick.
+func (t *execution) runResumableTask(due *schema.Task, budget int) int {
+	switch {
+	case due.EndedMember != nil:
+		return t.LeaveCopySets(*due.EndedMember, budget)
+	case due.EmptyCopySet != nil:
+		return t.RemoveCopySetNames(*due.EmptyCopySet, budget)
+	default:
+		return t.EndRetention(due, budget)
+	}
 }

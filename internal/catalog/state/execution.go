@@ -144,6 +144,8 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.ExtendUpload(mutation.ExtendUpload)
 	case mutation.RenewStream != nil:
 		return t.RenewStream(mutation.RenewStream)
+	case mutation.RecordPartSource != nil:
+		return t.RecordPartSource(mutation.RecordPartSource)
 	case mutation.CompleteUpload != nil:
 		return t.CompleteUpload(mutation.CompleteUpload)
 	case mutation.AbortUpload != nil:

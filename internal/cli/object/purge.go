@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tinmoor/coset"
@@ -41,6 +42,42 @@ type purgeDocument struct {
 	// HolderVersions is like Holders, for keys that also have other contents.
 	HolderVersions map[string][]holderVersionDocument `json:"holder_versions,omitempty"`
 	LockedVersions []lockedVersionDocument            `json:"locked_versions,omitempty"`
+	// Copies is like Holders, for other buckets and for unfinished uploads.
+	Copies map[string][]copyDocument `json:"copies,omitempty"`
+}
+
+// copyDocument is empty for the copies in buckets that the client may not read.
+type copyDocument struct {
+	Bucket           string `json:"bucket,omitempty"`
+	Key              string `json:"key,omitempty"`
+	Version          string `json:"version,omitempty"`
+	Upload           string `json:"upload,omitempty"`
+	HasOtherContents bool   `json:"has_other_contents,omitempty"`
+}
+
+func newCopyDocument(found coset.PurgedCopy) copyDocument {
+	document := copyDocument{Bucket: found.Bucket, Key: found.Key, HasOtherContents: found.HasOtherContents}
+	if found.Upload != (coset.UploadID{}) {
+		document.Upload = found.Upload.String()
+	} else if found.Bucket != "" {
+		document.Version = found.Version.String()
+	}
+	return document
+}
+
+// String describes where the copy is.
+func (d copyDocument) String() string {
+	path := objectpath.Path{Bucket: d.Bucket, Key: d.Key}
+	switch {
+	case d.Bucket == "":
+		return "a bucket that you may not read"
+	case d.Upload != "":
+		return fmt.Sprintf("the unfinished upload %s of %s", d.Upload, path)
+	case d.HasOtherContents:
+		return fmt.Sprintf("version %s of %s; that key also has other contents", d.Version, path)
+	default:
+		return path.String()
+	}
 }
 
 type lockedVersionDocument struct {
@@ -59,10 +96,18 @@ type unerasedDiskDocument struct {
 	RetiredAt time.Time `json:"retired_at,omitzero"`
 }
 
-func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
+// purgePath prints a record that includes the counts of earlier, and stores it there.
+func (r *removal) purgePath(ctx context.Context, path objectpath.Path, earlier *coset.PurgeRecord) error {
 	record, err := r.client.Purge(ctx, path.Bucket, path.Key, coset.PurgeOptions{Recursive: r.isRecursive})
+	record.VersionCount += earlier.VersionCount
+	record.DeleteMarkerCount += earlier.DeleteMarkerCount
+	record.UploadCount += earlier.UploadCount
+	for key, count := range earlier.SegmentCounts {
+		record.SegmentCounts[key] += count
+	}
+	*earlier = record
 	if err != nil && record.VersionCount+record.DeleteMarkerCount+record.UploadCount+len(record.SegmentCounts)+len(record.Holders)+len(record.HolderVersions)+
-		len(record.LockedVersions) == 0 {
+		len(record.LockedVersions)+len(record.Copies) == 0 {
 		return err
 	}
 	retention := r.client.GetFailedUploadRetention()
@@ -70,7 +115,12 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		time.Now().UTC(), path.Bucket, path.Key, r.isRecursive, record.VersionCount, record.DeleteMarkerCount, record.UploadCount,
 		record.SegmentCounts, record.ServerCount, record.UnconfirmedServers, err == nil,
 		[]unerasedDiskDocument{}, record.QuarantinedShareCount, int64(retention.Seconds()), record.RestorePoint, record.Holders,
-		map[string][]holderVersionDocument{}, nil,
+		map[string][]holderVersionDocument{}, nil, map[string][]copyDocument{},
+	}
+	for key, copies := range record.Copies {
+		for _, found := range copies {
+			document.Copies[key] = append(document.Copies[key], newCopyDocument(found))
+		}
 	}
 	for _, locked := range record.LockedVersions {
 		document.LockedVersions = append(document.LockedVersions, lockedVersionDocument{holderVersionDocument{locked.Key, locked.Version.String()}, newLockDocument(locked.Lock)})
@@ -108,6 +158,11 @@ func (r *removal) purgePath(ctx context.Context, path objectpath.Path) error {
 		for _, holder := range record.HolderVersions[key] {
 			fmt.Fprintf(output, "not erased: the bytes of %s, which version %s of %s shares; that key also has other contents\n",
 				objectpath.Path{Bucket: path.Bucket, Key: key}, holder.Version, objectpath.Path{Bucket: path.Bucket, Key: holder.Key})
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(document.Copies)) {
+		for _, found := range document.Copies[key] {
+			fmt.Fprintf(output, "not erased: the copy of %s in %s\n", objectpath.Path{Bucket: path.Bucket, Key: key}, found)
 		}
 	}
 	for _, disk := range record.UnerasedDisks {
@@ -174,7 +229,10 @@ func (r *removal) listRecords(ctx context.Context, path objectpath.Path) error {
 		if count++; version.DeleteMarker {
 			kind = "delete marker"
 		} else if version.Lock.HasLegalHold || version.Lock.Until.After(time.Now()) {
-			kind = fmt.Sprintf("at the end of its lock (%s) version", version.Lock)
+			// Scripts take the path from after the line's first colon, so the lock has a date without a time of day.
+			until := version.Lock.Until.UTC()
+			lock := strings.Replace(version.Lock.String(), until.Format(time.RFC3339), until.Format(time.DateOnly), 1)
+			kind = fmt.Sprintf("at the end of its lock (%s) version", lock)
 		}
 		if _, err := fmt.Fprintf(r.output, "would purge %s %s: %s\n", kind, version.Version, objectpath.Path{Bucket: path.Bucket, Key: version.Key}); err != nil {
 			return err

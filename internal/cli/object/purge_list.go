@@ -41,7 +41,9 @@ type listedPurge struct {
 	// done is closed once the results below are set.
 	done   chan struct{}
 	record bytes.Buffer
-	err    error
+	// removed has the counts of an earlier pass.
+	removed coset.PurgeRecord
+	err     error
 	// purgedAt is set if an earlier purge has left nothing to remove or to confirm.
 	purgedAt time.Time
 }
@@ -94,14 +96,37 @@ func (r *removal) purgeList(ctx context.Context, listPath string, errorOutput io
 		isListed[purge.path] = true
 		return isRepeated
 	})
-	go func() {
-		var group errgroup.Group
-		group.SetLimit(purgeConcurrency)
-		for _, purge := range purges {
-			group.Go(func() error { purge.run(ctx, *r); return nil })
-		}
-	}()
+	go r.runPurges(ctx, purges)
 	return cmp.Or(r.printRecords(purges), summarizePurges(purges, errorOutput))
+}
+
+// runPurges closes done of each element. It repeats a purge that has named a copy after all others, because the list may have that copy too.
+func (r *removal) runPurges(ctx context.Context, purges []*listedPurge) {
+	var firstPass, secondPass errgroup.Group
+	firstPass.SetLimit(purgeConcurrency)
+	secondPass.SetLimit(purgeConcurrency)
+	needsRepetition := make([]bool, len(purges))
+	for index, purge := range purges {
+		firstPass.Go(func() error {
+			purge.run(ctx, *r)
+			needsRepetition[index] = len(purges) > 1 && errors.Is(purge.err, coset.ErrPrecondition)
+			if !needsRepetition[index] {
+				close(purge.done)
+			}
+			return nil
+		})
+	}
+	_ = firstPass.Wait() // Each purge keeps its own error.
+	for index, purge := range purges {
+		if needsRepetition[index] {
+			secondPass.Go(func() error {
+				purge.record.Reset()
+				purge.run(ctx, *r)
+				close(purge.done)
+				return nil
+			})
+		}
+	}
 }
 
 // checkUnambiguous refuses a line of whose final white space any part belongs to an existing key.
@@ -122,11 +147,10 @@ func (p *listedPurge) checkUnambiguous(ctx context.Context, r removal) error {
 }
 
 func (p *listedPurge) run(ctx context.Context, r removal) {
-	defer close(p.done)
 	if r.output = &p.record; r.isDryRun {
 		p.err = r.listPurge(ctx, p.path)
 	} else {
-		p.err = r.purgePath(ctx, p.path)
+		p.err = r.purgePath(ctx, p.path, &p.removed)
 	}
 	if errors.Is(p.err, coset.ErrNotFound) {
 		// After an error here, the key counts as one without a match.

@@ -59,7 +59,7 @@ func NewRemoveCommand(flags *base.Flags) *cobra.Command {
 			case r.isPurge && r.isDryRun:
 				return r.listPurge(command.Context(), path)
 			case r.isPurge:
-				return r.purgePath(command.Context(), path)
+				return r.purgePath(command.Context(), path, new(coset.PurgeRecord))
 			case r.isJSON:
 				return errcode.New(errcode.Invalid, "--json needs --purge")
 			case r.isRecursive:

@@ -3,6 +3,8 @@ package object
 import (
 	"io"
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -127,5 +129,51 @@ func TestPurgeRevealsNoNameWithoutTheReadGrant(t *testing.T) {
 		defer client.Close()
 		_, err = client.ListUnconfirmedPurges(t.Context(), "genomes", "", coset.PurgeOptions{Recursive: true})
 		require.ErrorIs(t, err, coset.ErrPermission)
+	})
+}
+
+// filterAsDocumented applies the sed expression of step 1 in the manual's "Withdraw a patient" to the output of a dry run.
+func filterAsDocumented(t *testing.T, manual []byte, dryRun string) string {
+	expression := regexp.MustCompile(`--dry-run "\$bucket" \| sed -n '([^']*)'`).FindSubmatch(manual)
+	require.NotNil(t, expression)
+	sed := exec.Command("sed", "-n", string(expression[1]))
+	sed.Stdin = strings.NewReader(dryRun)
+	output, err := sed.Output()
+	require.NoError(t, err)
+	return string(output)
+}
+
+func TestDocumentedWithdrawalFindsEveryKindOfKey(t *testing.T) {
+	manual, err := os.ReadFile("../../../docs/labs.md")
+	require.NoError(t, err)
+	runInEmptyDirectory(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		clitest.RunSuccessfully(t, "bucket", "create", "locked")
+		clitest.RunSuccessfully(t, "bucket", "versioning", "locked", "on")
+		for _, path := range []string{"genomes/17: a", "genomes/17\nb", "genomes/17 ", "genomes/\"17\"", "genomes/#17é", "genomes/moved-17", "locked/dated-17", "locked/held-17"} {
+			clitest.PutText(t, "genome", path)
+		}
+		clitest.RunSuccessfully(t, "retention", "set", "locked/dated-17", "--until", "2137-01-31")
+		clitest.RunSuccessfully(t, "legal-hold", "on", "locked/held-17")
+		clitest.RunSuccessfully(t, "mv", "genomes/moved-17", "locked/renamed")
+		clitest.RunSuccessfully(t, "cp", "locked/dated-17", "genomes/copied")
+		time.Sleep(2 * clitest.OpenClient(t).GetRetention())
+
+		list := filterAsDocumented(t, manual, clitest.RunSuccessfully(t, "rm", "-r", "--purge", "--dry-run", "genomes"))
+		require.Equal(t, 6, strings.Count(list, "\n"), list)
+		lab := cluster.NewLab(clustertest.LabOptions{Name: "lab", Grants: "genomes:read+write"})
+		output := runPurgeList(t, base.ExitFailure, list, "--config", lab.ConfigPath)
+		require.Equal(t, 5, strings.Count(output, "erasure: confirmed"), output)
+		require.Contains(t, output, "not erased: the copy of genomes/moved-17 in a bucket that you may not read")
+		require.NotContains(t, output, "renamed")
+		require.Contains(t, runPurgeList(t, base.ExitFailure, "genomes/moved-17"), "not erased: the copy of genomes/moved-17 in locked/renamed")
+		require.NotContains(t, runPurgeList(t, base.ExitSuccess, "genomes/moved-17\nlocked/renamed"), "NOT confirmed")
+
+		list = filterAsDocumented(t, manual, clitest.RunSuccessfully(t, "rm", "-r", "--purge", "--dry-run", "locked"))
+		require.Equal(t, "locked/dated-17\nlocked/held-17\n", list)
+		output = runPurgeList(t, base.ExitPermission, list)
+		require.Contains(t, output, "not erased: the copy of locked/dated-17 in genomes/copied")
+		require.NotContains(t, output, "shares\n", "a withdrawn version is no copy of itself")
+		runPurgeList(t, base.ExitSuccess, "genomes/copied")
+		require.Empty(t, clitest.RunSuccessfully(t, "ls", "genomes")+clitest.RunSuccessfully(t, "ls", "locked"))
 	})
 }

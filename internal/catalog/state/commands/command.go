@@ -187,9 +187,6 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 	switch {
 	case mutation.Commit != nil:
 		keys = append(keys, makeConflictKey(mutation.Commit.Head.Record.Descriptor.Bucket, mutation.Commit.Key))
-		if movedKey, isMove := mutation.GetMovedKey(); isMove {
-			keys = append(keys, makeConflictKey(mutation.Commit.Head.Record.Descriptor.Bucket, movedKey))
-		}
 	case mutation.CompleteUpload != nil:
 		keys = append(keys, makeConflictKey(mutation.CompleteUpload.Upload.Bucket, mutation.CompleteUpload.Upload.Key))
 	case mutation.Delete != nil:
@@ -210,6 +207,9 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 		keys = append(keys, mutation.CreateBucket.Name)
 	case mutation.DeleteBucket != nil:
 		keys = append(keys, mutation.DeleteBucket.Name)
+	}
+	if movedKey, isMove := mutation.GetMovedKey(); isMove {
+		keys = append(keys, makeConflictKey(mutation.DescribeAccess().Bucket, movedKey))
 	}
 	return keys
 }

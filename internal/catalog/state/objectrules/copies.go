@@ -25,22 +25,17 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	from := request.Original
 	original, entry := t.FindVersion(bucket.Name, from.Key, from.Version)
 	switch {
-	case from.IsMoved && original == nil:
-		return nil, errcode.New(errcode.Precondition, "the current version of key %q is no longer %x", from.Key, from.Version)
-	case from.IsMoved && bucket.IsWriteOnce:
-		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a move"); err != nil {
+	case from.IsMoved:
+		if err := t.checkMovable(bucket, from.Key, from.Version, original, request.Condition); err != nil {
 			return nil, err
 		}
 	case original == nil && entry != nil && entry.Object != nil:
 		original = entry.Object
 	case original == nil && !t.HasKeyWithPrefix(append(schema.MakeNamePrefix(schema.TableRetired, bucket.Name, from.Key), from.Version[:]...)):
 		// After InvalidPart the client would encode again what it has read, and the purge would not find that copy.
-		return nil, errcode.New(errcode.NotFound, "version %x of key %q was purged, or its retention has ended", from.Version, from.Key)
+		return nil, newLostSourceError(from.Key, from.Version)
 	case original == nil:
 		return nil, errcode.New(errcode.InvalidPart, "version %x of key %q is neither current nor kept", from.Version, from.Key)
-	}
-	if err := t.checkSourceTags(from.Key, original, request.Condition); err != nil && from.IsMoved {
-		return nil, err
 	}
 	if !original.Lock.Permits(objectlock.UseAsSource, false) {
 		return nil, objectlock.NewWithdrawnCopyError(from.Key)
@@ -77,6 +72,19 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	return prepared, nil
 }
 
+// checkMovable returns the reason why a move cannot delete version. current is the current version of key if version selects it, or nil.
+func (t *Rules) checkMovable(bucket *schema.BucketRecord, key string, version catalog.Tag, current *schema.ObjectRecord, condition catalog.Condition) error {
+	if current == nil {
+		return errcode.New(errcode.Precondition, "the current version of key %q is no longer %x", key, version)
+	}
+	if bucket.IsWriteOnce {
+		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a move"); err != nil {
+			return err
+		}
+	}
+	return t.checkSourceTags(key, current, condition)
+}
+
 // listReleasedCharges returns what the move, if the copy is one, frees.
 func (c *preparedCopy) listReleasedCharges(bucket *schema.BucketRecord) []schema.Charge {
 	if c == nil || !c.request.Original.IsMoved || isKept(bucket, c.original) {
@@ -98,6 +106,7 @@ func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *
 		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsOriginal: true})
 	}
 	t.StoreRecord(schema.MakeReferenceKey(c.lastSource, object.Head), &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
+	t.nameSharingCopy(c.lastSource, bucket.Name, c.request.Key)
 	if from.IsMoved {
 		isOriginal := !t.RequireSegment(c.original.Head).Record.Descriptor.IsCopy
 		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsMoved: true, IsOriginal: isOriginal})
@@ -133,6 +142,7 @@ func (t *Rules) hasSharedPurge(bucket string, lastSource segment.ID, references 
 
 // removeReferences follows the death of lastSource.
 func (t *Rules) removeReferences(bucket string, lastSource segment.ID, references []queries.Reference) {
+	t.endCopyMember(lastSource)
 	for _, reference := range references {
 		t.DeleteRecord(schema.MakeReferenceKey(lastSource, reference.Head))
 		t.DeleteRecord(schema.MakeRetirementKey(schema.TableFormerKey, bucket, reference.Key, lastSource))

@@ -44,6 +44,13 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if err := t.checkReplacement(bucket, request.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
+	var source *copySource
+	if copied == nil {
+		source, err = t.prepareWrittenSource(bucket, nil, previous, request.Condition)
+	}
+	if err != nil {
+		return err
+	}
 	replacedCharges := copied.listReleasedCharges(bucket)
 	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
 		replacedCharges = slices.Concat(replacedCharges, previous.Charges)
@@ -60,6 +67,7 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	} else if copied != nil {
 		t.storeCopy(bucket, copied, object)
 	}
+	t.storeWrittenSource(bucket, request.Key, object, nil, source)
 	t.replaceObject(bucket, request.Key, previous, object, request.Condition)
 	return nil
 }

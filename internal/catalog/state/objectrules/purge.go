@@ -147,7 +147,7 @@ func (s *purgeStep) purgeHistoryEntry(entry *schema.HistoryRecord) {
 		s.hasNewerEntry = true
 	case entry.Marker != nil:
 		s.response.DeleteMarkerCount++
-		s.requireConfirmation(entry.Key)
+		s.requireConfirmation(s.bucket.Name, entry.Key)
 	case entry.Object != nil:
 		s.response.VersionCount++
 	}
@@ -177,8 +177,8 @@ func (s *purgeStep) auditPurgeWithoutVersion(key, kind string, id catalog.Tag) {
 }
 
 // requireConfirmation keeps the purge of key unconfirmed although it may have no segment left.
-func (s *purgeStep) requireConfirmation(key string) {
-	s.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, s.bucket.Name, key, segment.ID{}), &schema.PurgedRecord{Key: key, IsDead: true})
+func (t *Rules) requireConfirmation(bucket, key string) {
+	t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, segment.ID{}), &schema.PurgedRecord{Key: key, IsDead: true})
 }
 
 func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {

@@ -106,6 +106,10 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
 		return err
 	}
+	source, err := t.prepareWrittenSource(bucket, upload, previous, request.Condition)
+	if err != nil {
+		return err
+	}
 	if err := t.registerHead(object, &request.Head, request.Tags); err != nil {
 		return err
 	}
@@ -114,6 +118,7 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	} else {
 		t.keepParts(upload, object, selected, head)
 	}
+	t.storeWrittenSource(bucket, request.Upload.Key, object, upload, source)
 	t.removeUpload(bucket, upload, 0)
 	t.replaceObject(bucket, request.Upload.Key, previous, object, request.Condition)
 	upload.Upload.Completion = &catalog.Completion{Version: object.GetSummary(), PartsHash: partsHash}
@@ -198,5 +203,6 @@ func (t *Rules) discardUpload(bucket *schema.BucketRecord, upload *schema.Upload
 func (t *Rules) removeUpload(bucket *schema.BucketRecord, upload *schema.UploadRecord, retiredPartList uint64) {
 	t.DeleteRecord(schema.MakeUploadKey(schema.TableUpload, &upload.Upload.UploadReference))
 	t.countUpload(bucket, upload, -1)
+	t.endCopyMember(getUploadMember(upload))
 	t.retireSegments(bucket.Name, upload.Upload.Key, upload.Upload.Metadata.Descriptor.ComputeID(), retiredPartList)
 }

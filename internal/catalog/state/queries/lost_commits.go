@@ -62,7 +62,8 @@ func (v *View) CheckMutationNotBlocked(mutation *catalog.Mutation) error {
 func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 	isConditional := func(condition catalog.Condition) bool {
 		bucket, err := v.GetBucketRecord(mutation.DescribeAccess().Bucket)
-		return condition != catalog.Condition{} || err == nil && bucket.IsWriteOnce
+		_, isMove := mutation.GetMovedKey()
+		return isMove || condition != catalog.Condition{} || err == nil && bucket.IsWriteOnce
 	}
 	switch {
 	case mutation.Commit != nil:

@@ -33,13 +33,14 @@ func GetPurgeRange(table byte, request *catalog.PurgeRequest) (lower, upper []by
 	return lower, upper
 }
 
-// GetPurgeableBucket also returns a deleted bucket while its segments are retained, or their erasure is unconfirmed.
+// GetPurgeableBucket also returns a deleted bucket while its segments are retained or have copies, or their erasure is unconfirmed.
 func (v *View) GetPurgeableBucket(name string, isAdministrator bool) (*schema.BucketRecord, error) {
 	bucket, err := v.GetBucketRecord(name)
 	switch {
 	case err == nil:
 		return bucket, CheckDestruction(bucket, isAdministrator, "a purge")
-	case !v.hasBucketRecords(schema.TablePurged, name) && !v.hasBucketRecords(schema.TableRetired, name):
+	case !v.hasBucketRecords(schema.TablePurged, name) && !v.hasBucketRecords(schema.TableRetired, name) &&
+		!v.hasBucketRecords(schema.TableFormerKey, name):
 		return nil, err
 	case !isAdministrator:
 		return nil, errcode.New(errcode.Permission, "bucket %q was deleted and still has shares; a purge needs its admin grant", name)
@@ -79,31 +80,51 @@ func (v *View) ListPurged(request *catalog.ListPurgedRequest, isAdministrator bo
 	page := new(catalog.PurgedPage)
 	search := v.NewHolderSearch(MaxHolderEntryCount)
 	defer search.Close()
-	firstReadCount := v.Work.ReadCount
+	readLimit := v.Work.ReadCount + maxPageReadCount
 	lower, upper := getPageRange(schema.TablePurged, request)
 	for key, record := range ScanRecords[schema.PurgedRecord](v, lower, upper) {
 		purged := catalog.PurgedSegment{Key: record.Key, ID: schema.GetLastSegmentID(key)}
-		page.IsAtReadLimit = v.Work.ReadCount-firstReadCount > maxPageReadCount
-		var users []Reference
-		if !record.IsDead && request.AcceptsShared {
-			users = search.ListUsers(selection.Bucket, purged.ID)
-		}
-		if !record.IsDead && len(users) == 0 || len(page.Segments)+len(page.Shared) >= catalog.MaxListLimit || page.IsAtReadLimit {
+		holderCount := len(page.Shared) + len(page.Copies)
+		// A page with MaxListLimit long keys fits in a reply. The purge names the other holders once these are gone.
+		if len(page.Segments)+holderCount >= catalog.MaxListLimit || v.Work.ReadCount > readLimit {
 			page.Next = &purged
+			page.IsFull = len(page.Segments)+len(page.Shared) < catalog.MaxListLimit
 			break
 		}
 		if record.IsDead {
 			page.Segments = append(page.Segments, purged)
+			continue
 		}
-		// A page with MaxListLimit long keys fits in a reply. The purge names the other holders once these are gone.
-		for _, user := range users[:min(len(users), catalog.MaxListLimit-len(page.Shared))] {
-			page.Shared = append(page.Shared, search.DescribeHolder(selection.Bucket, purged, user))
+		var holders []catalog.CopyHolder
+		if request.AcceptsShared {
+			holders = search.ListHolders(selection.Bucket, purged, catalog.MaxListLimit-holderCount)
 		}
+		if len(holders) == 0 {
+			page.Next = &purged
+			break
+		}
+		addHolders(page, request, holders)
 	}
 	if page.Next == nil && len(page.Segments) == 0 && v.hasKeylessRetention(selection.Bucket) {
 		page.Next = &catalog.PurgedSegment{Key: selection.Key}
 	}
 	return page, nil
+}
+
+// addHolders adds the holders of one purged segment to page.
+func addHolders(page *catalog.PurgedPage, request *catalog.ListPurgedRequest, holders []catalog.CopyHolder) {
+	hasUnnamedHolder := false
+	for _, holder := range holders {
+		switch {
+		case holder.Bucket == request.Purge.Bucket && !holder.IsUpload:
+			page.Shared = append(page.Shared, holder.Shared)
+		case request.AcceptsCopies:
+			page.Copies = append(page.Copies, holder)
+		case !hasUnnamedHolder:
+			hasUnnamedHolder = true
+			page.Shared = append(page.Shared, catalog.SharedSegment{Key: holder.Shared.Key})
+		}
+	}
 }
 
 // hasKeylessRetention reports whether a segment of bucket is in a retention that began in format 1. It may be of any key.

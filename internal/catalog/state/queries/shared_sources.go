@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -88,6 +89,10 @@ func (v *View) listFormerKeys(table byte, request *catalog.ListPurgedRequest) *c
 			page.Next = &former
 			break
 		}
+		// A copy set also has the present names of its members.
+		if table == schema.TableFormerKey && v.isCopySet(former.ID) && v.FindObject(request.Purge.Bucket, former.Key) != nil {
+			continue
+		}
 		if table == schema.TableFormerKey || HasOtherUser(v.ListReferences(v.FindLastSource(former.ID, record.PartList)), former.ID) {
 			page.Segments = append(page.Segments, former)
 		}
@@ -103,10 +108,10 @@ type HolderSearch struct {
 	hasOtherContents map[holderKey]bool
 }
 
-// holderKey is a key that has, or has had, a version with the sources that end in lastSource.
+// holderKey is a key that has, or has had, a version with the bytes of contents, which is a last source or a copy set.
 type holderKey struct {
-	key        string
-	lastSource segment.ID
+	bucket, key string
+	contents    segment.ID
 }
 
 // MaxHolderEntryCount is the entry budget of a bounded HolderSearch.
@@ -133,22 +138,57 @@ func (v *View) IsPurged(bucket, key string, id segment.ID) bool {
 	return v.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, id), new(schema.PurgedRecord))
 }
 
-// DescribeHolder takes an element of ListUsers for purged.ID.
+// ListHolders returns up to limit holders of purged.ID, which is a last source or a copy set. It returns none if all are being purged.
+func (s *HolderSearch) ListHolders(bucket string, purged catalog.PurgedSegment, limit int) (holders []catalog.CopyHolder) {
+	addUsers := func(bucket string, users []Reference) {
+		for _, user := range users[:min(len(users), limit-len(holders))] {
+			holders = append(holders, catalog.CopyHolder{Bucket: bucket, Shared: s.DescribeHolder(bucket, purged, user)})
+		}
+	}
+	addUsers(bucket, s.ListUsers(bucket, purged.ID))
+	v := s.view
+	readLimit := v.Work.ReadCount + maxPageReadCount
+	for id := range v.ScanCopyIndex(schema.TableMembersOf, purged.ID) {
+		if len(holders) == limit || v.Work.ReadCount > readLimit {
+			break
+		}
+		switch member := v.FindCopyMember(id); {
+		case member == nil:
+		case member.Upload != nil:
+			shared := catalog.SharedSegment{Key: purged.Key, Holder: member.Key, Version: *member.Upload}
+			holders = append(holders, catalog.CopyHolder{Bucket: member.Bucket, Shared: shared, IsUpload: true})
+		case len(v.ListReferences(id)) > 0:
+			addUsers(member.Bucket, s.ListUsers(member.Bucket, id))
+		case !v.IsPurged(member.Bucket, member.Key, member.Head):
+			addUsers(member.Bucket, []Reference{{ReferenceRecord: &schema.ReferenceRecord{Key: member.Key}, Head: member.Head}})
+		}
+	}
+	return holders
+}
+
+// DescribeHolder takes a user in bucket of the bytes of purged.ID.
 func (s *HolderSearch) DescribeHolder(bucket string, purged catalog.PurgedSegment, user Reference) catalog.SharedSegment {
-	holder := holderKey{key: user.Key, lastSource: purged.ID}
+	holder := holderKey{bucket: bucket, key: user.Key, contents: purged.ID}
 	if _, isKnown := s.hasOtherContents[holder]; !isKnown {
-		s.hasOtherContents[holder] = s.findOtherContents(bucket, holder)
+		s.hasOtherContents[holder] = s.findOtherContents(holder)
 	}
 	return catalog.SharedSegment{Key: purged.Key, Holder: user.Key, Version: catalog.GetTag(user.Head), HasOtherContents: s.hasOtherContents[holder]}
 }
 
-// findOtherContents reports whether holder has an unfinished upload, or a current or kept version with other sources.
+// findOtherContents reports whether holder has an unfinished upload, or a current or kept version without its contents.
 // It assumes so after catalog.MaxListLimit history entries.
-func (s *HolderSearch) findOtherContents(bucket string, holder holderKey) bool {
+func (s *HolderSearch) findOtherContents(holder holderKey) bool {
 	v := s.view
-	references := v.ListReferences(holder.lastSource)
+	bucket := holder.bucket
+	references := v.ListReferences(holder.contents)
 	isOther := func(object *schema.ObjectRecord) bool {
-		return object != nil && !slices.ContainsFunc(references, func(reference Reference) bool { return reference.Head == object.Head })
+		if object == nil {
+			return false
+		}
+		if len(references) == 0 {
+			return !v.IsInCopySet(v.FindLastSource(object.Head, object.PartList), holder.contents)
+		}
+		return !slices.ContainsFunc(references, func(reference Reference) bool { return reference.Head == object.Head })
 	}
 	entryCount := 0
 	for _, entry := range v.ScanHistory(bucket, holder.key) {
@@ -160,4 +200,34 @@ func (s *HolderSearch) findOtherContents(bucket string, holder holderKey) bool {
 	}
 	return isOther(v.FindObject(bucket, holder.key)) || v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableUpload, bucket, holder.key)) ||
 		v.HasKeyWithPrefix(schema.MakeNamePrefix(schema.TableStream, bucket, holder.key))
+}
+
+// FindCopyMember returns nil unless the last source or upload id is in a copy set.
+func (v *View) FindCopyMember(id segment.ID) *schema.CopyMemberRecord {
+	member := new(schema.CopyMemberRecord)
+	if !v.LoadRecord(schema.MakeCopyKey(schema.TableCopyMember, id), member) {
+		return nil
+	}
+	return member
+}
+
+// IsInCopySet reports whether set has member.
+func (v *View) IsInCopySet(member, set segment.ID) bool {
+	return v.LoadRecord(schema.MakeCopyKey(schema.TableSetsOf, member, set), new(bool))
+}
+
+func (v *View) isCopySet(id segment.ID) bool {
+	return v.HasKeyWithPrefix(schema.MakeCopyKey(schema.TableCopySetName, id))
+}
+
+// ScanCopyIndex yields the members of the set id from schema.TableMembersOf, or the sets of the member id from schema.TableSetsOf.
+func (v *View) ScanCopyIndex(table byte, id segment.ID) iter.Seq[segment.ID] {
+	return func(yield func(segment.ID) bool) {
+		prefix := schema.MakeCopyKey(table, id)
+		for key := range ScanRecords[bool](v, prefix, schema.MakePrefixEnd(prefix)) {
+			if !yield(schema.GetLastSegmentID(key)) {
+				return
+			}
+		}
+	}
 }

@@ -154,6 +154,9 @@ type Task struct {
 	// Grant is the grant to forget.
 	Grant *grant.Revocation `cbor:"90,keyasint,omitempty"`
 	Trim  *ChangeTrimTask   `cbor:"120,keyasint,omitempty"`
+	// EndedMember leaves its copy sets, and EmptyCopySet loses its names.
+	EndedMember  *segment.ID `cbor:"160,keyasint,omitempty"`
+	EmptyCopySet *segment.ID `cbor:"161,keyasint,omitempty"`
 }
 
 type ExpiryTask struct {
