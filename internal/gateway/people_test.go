@@ -25,6 +25,7 @@ import (
 
 	"github.com/coreos/go-oidc/v3/oidc"
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+	"github.com/go-jose/go-jose/v4"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -162,6 +163,12 @@ func checkRefusedTokens(f *fixture) {
 		"future":            {s.signToken(tokenClaims{"iat": time.Now().Add(time.Hour).Unix()}), "InvalidIdentityToken"},
 		"no issue time":     {s.signToken(tokenClaims{"iat": nil}), "InvalidIdentityToken"},
 		"another client":    {s.signToken(tokenClaims{"aud": []string{"coset", "other"}, "azp": "other"}), "InvalidIdentityToken"},
+		"several audiences": {s.signToken(tokenClaims{"aud": []string{"coset", "other"}}), "InvalidIdentityToken"},
+		"logout event":      {s.signToken(tokenClaims{"events": map[string]any{"http://schemas.openid.net/event/backchannel-logout": struct{}{}}}), "InvalidIdentityToken"},
+		"logout type":       {s.signTokenOfType("logout+jwt"), "InvalidIdentityToken"},
+		"access type":       {s.signTokenOfType("at+jwt"), "InvalidIdentityToken"},
+		"access claim":      {s.signToken(tokenClaims{"typ": "Bearer"}), "InvalidIdentityToken"},
+		"access use":        {s.signToken(tokenClaims{"token_use": "access"}), "InvalidIdentityToken"},
 		"expired":           {s.signToken(tokenClaims{"exp": time.Now().Unix() - 1}), "ExpiredTokenException"},
 		"no expiry":         {s.signToken(tokenClaims{"exp": 0}), "ExpiredTokenException"},
 		"another group":     {s.signToken(tokenClaims{"groups": "oncology-guests"}), "AccessDenied"},
@@ -174,6 +181,33 @@ func checkRefusedTokens(f *fixture) {
 		{"Policy", "{}", "ValidationError"}, {"DurationSeconds", "-1", "ValidationError"},
 	} {
 		require.Equal(f, test[2], s.assumeRole(s.signToken(nil), test[0], test[1]).GetElement("Code"), test[0])
+	}
+	require.NotEmpty(f, s.assumeRole(s.signTokenOfType("JWT")).GetElement("AccessKeyId"))
+	checkUnverifiedAddresses(s)
+}
+
+func (s *signInFixture) signTokenOfType(mediaType jose.ContentType) string {
+	key := jose.SigningKey{Algorithm: jose.ES256, Key: jose.JSONWebKey{Key: s.key, KeyID: "key"}}
+	signer, err := jose.NewSigner(key, new(jose.SignerOptions).WithType(mediaType))
+	require.NoError(s, err)
+	signed, err := signer.Sign([]byte(s.formatClaims(nil)))
+	require.NoError(s, err)
+	token, err := signed.CompactSerialize()
+	require.NoError(s, err)
+	return token
+}
+
+// checkUnverifiedAddresses uses the claim email in each place in which a role can name a claim.
+func checkUnverifiedAddresses(s *signInFixture) {
+	const address = "bob@example.org"
+	head := fmt.Sprintf("[[role]]\nname = %q\nissuer = %q\naudience = 'coset'\nbuckets = [%q]\nactions = ['read']\n", "analyst", s.issuer, s.bucket)
+	for _, use := range []string{"claims = {email = '" + address + "'}", "claims = {}\nprefixes = ['${email}']", "claims = {}\nsubject_claim = 'email'"} {
+		s.replaceKeysFile(head + use + "\n")
+		for _, verification := range []any{nil, false, "false", true, "true"} {
+			response := s.assumeRole(s.signToken(tokenClaims{"email": address, "email_verified": verification}))
+			isVerified := fmt.Sprint(verification) == "true"
+			require.Equal(s, isVerified, response.GetElement("AccessKeyId") != "", "%s with email_verified = %v", use, verification)
+		}
 	}
 }
 

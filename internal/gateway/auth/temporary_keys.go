@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	sessionKeyLabel = "coset gateway session keys 1"
+	sessionKeyLabel = "coset gateway session keys 2"
 	// temporaryKeyPrefix starts the access key of a person, as at Amazon.
 	temporaryKeyPrefix = "ASIA"
 	// maxIdentitySize keeps a token within the limits of headers and presigned URLs.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -100,7 +98,7 @@ func (c *providerCache) getProvider(ctx context.Context, issuer string) (*oidc.P
 	return provider.(*oidc.Provider), nil
 }
 
-// verifyToken checks the signature, issuer, audience and times of text. The result has no session times.
+// verifyToken checks the signature, kind, issuer, audience and times of text. The result has no session times.
 func (c *providerCache) verifyToken(ctx context.Context, role *auth.Role, text string) (*auth.Identity, error) {
 	provider, err := c.getProvider(ctx, role.Issuer)
 	if err != nil {
@@ -119,6 +117,10 @@ func (c *providerCache) verifyToken(ctx context.Context, role *auth.Role, text s
 	if err != nil {
 		return nil, s3error.InvalidIdentityToken.Errorf("The OIDC token is not valid for the role %s: %.300s.", role.Name, err.Error())
 	}
+	if err := checkIDToken(text, document); err != nil {
+		return nil, err
+	}
+	removeUnverifiedClaims(document)
 	claims := convertClaims(document)
 	subject, _ := document[role.SubjectClaim].(string)
 	identity := &auth.Identity{
@@ -126,37 +128,19 @@ func (c *providerCache) verifyToken(ctx context.Context, role *auth.Role, text s
 		Claims: role.SelectClaims(claims), TokenIssuedAt: token.IssuedAt.Unix(), TokenExpiresAt: token.Expiry.Unix(),
 	}
 	switch {
+	case subject == "" && verificationClaims[role.SubjectClaim] != "":
+		return nil, s3error.InvalidIdentityToken.Errorf("The token needs the claim %s, with %s set to true.", role.SubjectClaim, verificationClaims[role.SubjectClaim])
 	case subject == "" || strings.ContainsFunc(subject, unicode.IsControl) || len(identity.GetPerson()) > coset.MaxPersonLength:
 		return nil, s3error.InvalidIdentityToken.Errorf("The claim %s must be text without control characters, of at most %d bytes with the issuer.",
 			role.SubjectClaim, coset.MaxPersonLength)
-	case role.SubjectClaim == "email" && slices.Contains(claims["email_verified"], "false"):
-		return nil, s3error.InvalidIdentityToken.Errorf("The provider has not verified the claim email.")
 	case document["azp"] != nil && document["azp"] != role.Audience:
 		return nil, s3error.InvalidIdentityToken.Errorf("The claim azp names another client than the audience of the role %s.", role.Name)
+	case document["azp"] == nil && len(token.Audience) > 1:
+		return nil, s3error.InvalidIdentityToken.Errorf("The token has several audiences, and no claim azp that names the one of the role %s.", role.Name)
 	case token.IssuedAt.Unix() <= 0:
 		return nil, s3error.InvalidIdentityToken.Errorf("The token has no claim iat.")
 	case time.Until(token.IssuedAt) > maxClockSkew:
 		return nil, s3error.InvalidIdentityToken.Errorf("The claim iat is more than %v ahead of the gateway's clock.", maxClockSkew)
 	}
 	return identity, nil
-}
-
-// convertClaims returns the strings and Booleans of a token's top-level claims and their lists.
-func convertClaims(document map[string]any) auth.Claims {
-	claims := auth.Claims{}
-	for name, claim := range document {
-		values, isList := claim.([]any)
-		if !isList {
-			values = []any{claim}
-		}
-		for _, value := range values {
-			switch value := value.(type) {
-			case string:
-				claims[name] = append(claims[name], value)
-			case bool:
-				claims[name] = append(claims[name], strconv.FormatBool(value))
-			}
-		}
-	}
-	return claims
 }
