@@ -12,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3error"
 	"github.com/tinmoor/coset/internal/gateway/s3id"
 	"github.com/tinmoor/coset/internal/gateway/s3lock"
+	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 	"github.com/tinmoor/coset/internal/gateway/s3xml"
 )
 
@@ -64,6 +65,9 @@ func (g *Gateway) createBucket(r *request) error {
 	}
 	var configuration struct {
 		XMLName xml.Name `xml:"CreateBucketConfiguration"`
+		// A bucket has neither a region nor tags, so both fields are accepted without effect.
+		LocationConstraint string
+		Tags               *s3metadata.TagSet
 	}
 	if len(body) > 0 {
 		if err := s3xml.Parse(body, &configuration); err != nil {

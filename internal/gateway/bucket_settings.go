@@ -52,6 +52,9 @@ func (g *Gateway) putBucketVersioning(r *request) error {
 	if document.MfaDelete == enabledStatus {
 		return s3error.NotImplemented.Errorf("The gateway has no MFA delete. Only the bucket's administrator can destroy a version.")
 	}
+	if document.MfaDelete != "" && document.MfaDelete != "Disabled" {
+		return s3error.MalformedXML.Errorf("MfaDelete must be Enabled or Disabled.")
+	}
 	for versioning, status := range versioningStatuses {
 		if status == document.Status {
 			return convertBucketStateError(g.configureBucket(r, coset.BucketSettings{Versioning: &versioning}))
