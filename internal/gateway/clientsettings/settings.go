@@ -26,6 +26,7 @@ var templateFiles embed.FS
 var (
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"quote": QuoteWord, "json": formatJSON, "versionRegion": func() string { return readpin.VersionRegion },
+		"htslibPrograms": func() []string { return []string{"samtools", "bcftools", "tabix", "bgzip", "htsfile"} },
 	}).ParseFS(templateFiles, "templates/*"))
 	plainWordPattern = regexp.MustCompile(`^[\w/.:@%+=,-]+$`)
 )

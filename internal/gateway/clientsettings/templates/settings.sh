@@ -12,6 +12,12 @@ export AWS_ENDPOINT_URL={{$url}} AWS_DATA_PATH={{quote (print .Directory "/botoc
 
 # samtools, bcftools, tabix: write URLs as {{if .UsesTLS}}s3{{else}}s3+http{{end}}://BUCKET/KEY
 export HTS_S3_HOST={{quote .Address}} HTS_S3_ADDRESS_STYLE=path HTS_S3_S3CFG={{quote (print .Directory "/htslib.s3cfg")}}
+{{- if .Source.Role}}
+# htslib has no credential_process, and a role has no static keys.
+{{- range htslibPrograms}}
+{{.}}() (eval "$({{quote $.Executable}} gateway credentials --shell)" && exec {{.}} "$@")
+{{- end}}
+{{- end}}
 
 # rclone: the remote is "coset:". Version 1.60 does not start while AWS_CA_BUNDLE is set.
 unset RCLONE_CONFIG_COSET_ACCESS_KEY_ID RCLONE_CONFIG_COSET_SECRET_ACCESS_KEY
