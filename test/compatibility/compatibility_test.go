@@ -109,7 +109,7 @@ func checkFixture(t *testing.T, name string) {
 	require.False(t, hasUpgradeNote(current))
 	require.NotContains(t, current.requireSuccess("status"), "blocked")
 	if !slices.Contains(fixturesWithoutHistory, name) {
-		checkHistory(current, name != previousFixture && name != format4Fixture)
+		checkHistory(current, name != previousFixture)
 	}
 	if name == unendedFixture {
 		checkDestroyedVersion(current)

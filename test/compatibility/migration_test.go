@@ -301,6 +301,7 @@ func (c *stoppedCluster) checkInstallCrashes(server string, isLegacy bool) {
 
 func TestServerNeedsNoMigrationWithoutLegacyData(t *testing.T) {
 	c, legacyConfig := newStoppedCluster(t, previousFixture), new(topology.Config)
+	require.NoError(t, os.RemoveAll(c.getPath("g00s00", "data/"+config.SignedConfigFileName)))
 	require.NoError(t, migrate.CheckDataDirectory(vfs.Default, c.getPath("g00s00", "data"), legacyConfig), "only the stored configuration is lost")
 	directory := filepath.Join(t.TempDir(), "data")
 	require.NoError(t, migrate.CheckDataDirectory(vfs.Default, directory, legacyConfig))
