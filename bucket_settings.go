@@ -115,15 +115,21 @@ func (c *Client) ConfigureBucket(ctx context.Context, name string, settings Buck
 	return runCatalog(ctx, c, c.cluster.Catalog.ConfigureBucket, request)
 }
 
-// GetBucketCORS returns the CORS rules of a bucket.
+// GetBucketCORS returns the CORS rules of a bucket. Any grant on it suffices, also one for a prefix.
 func (c *Client) GetBucketCORS(ctx context.Context, name string) ([]CORSRule, error) {
 	if err := catalog.ValidateBucketName(name); err != nil {
 		return nil, err
 	}
-	// A gateway calls this for unsigned requests, which must not appear in the audit log as the lab's denials.
+	// Only the catalog knows the lab's prefix grants. A gateway calls this for unsigned requests, which a voter of release 0.5.0
+	// would record as the lab's denials.
 	self := c.cluster.Credentials.GetSelf()
-	if err := self.RequireGrant(self.CanList(name) || self.CanWrite(name), "read or write", name); err != nil {
-		return nil, err
+	if grantErr := self.RequireGrant(self.CanList(name) || self.CanWrite(name), "read or write", name); grantErr != nil {
+		err := runCatalog(ctx, c, c.cluster.Catalog.RequireFormat6, "a recipient's read of CORS rules")
+		if errors.Is(err, ErrPrecondition) {
+			return nil, grantErr
+		} else if err != nil {
+			return nil, err
+		}
 	}
 	configuration, err := callCatalog(ctx, c, c.cluster.Catalog.GetCORS, name)
 	if err != nil {

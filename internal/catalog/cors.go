@@ -17,7 +17,10 @@ const (
 )
 
 // CORSEndpoint returns the CORS rules of a bucket.
-var CORSEndpoint = newEndpoint[BucketReference, CORSConfiguration](0x251, transport.Interactive)
+var CORSEndpoint = newEndpoint[CORSRequest, CORSConfiguration](0x251, transport.Interactive)
+
+// CORSRequest names a bucket. A gateway sends it for requests without a signature, so the audit log does not record its denial.
+type CORSRequest BucketReference
 
 // CORSConfiguration says which web pages may use a bucket through a gateway. The first rule that matches a request applies.
 type CORSConfiguration struct {

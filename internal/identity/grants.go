@@ -47,6 +47,9 @@ const clusterPermissions = Operate | Audit
 // Grants maps a bucket name, or AllBuckets, to the permissions on it.
 type Grants map[string]Permission
 
+// CanAdminister reports whether g has the admin permission on bucket. Unlike Peer.CanAdminister, it reads no clock.
+func (g Grants) CanAdminister(bucket string) bool { return g.hasPermission(bucket, Admin) }
+
 func (g Grants) hasPermission(bucket string, permission Permission) bool {
 	switch permission {
 	case List:

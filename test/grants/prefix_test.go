@@ -180,6 +180,21 @@ func TestGrantCoversFilesFromBeforeTheEndOfTheUpgrade(t *testing.T) {
 	})
 }
 
+func TestRecipientReadsCORSRulesAndAStrangerLeavesNoDenial(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		rules := []coset.CORSRule{{AllowedOrigins: []string{"https://viewer.example"}, AllowedMethods: []string{"GET"}}}
+		require.NoError(f, f.owner.client.ConfigureBucket(f.Context(), bucket, coset.BucketSettings{CORS: &rules}))
+		_, err := f.visitor.client.GetBucketCORS(f.Context(), bucket)
+		require.ErrorIs(f, err, coset.ErrPermission)
+		time.Sleep(10 * time.Second) // A voter commits its records of denials within this time.
+		require.NotContains(f, f.owner.runCommand(0, "admin audit-log --bucket genomes"), "visitor")
+		f.createGrant("A", "read", "1h")
+		received, err := f.visitor.client.GetBucketCORS(f.Context(), bucket)
+		require.NoError(f, err)
+		require.Equal(f, rules, received)
+	})
+}
+
 func TestInvalidGrantsAreRefused(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		for arguments, expected := range map[string]string{

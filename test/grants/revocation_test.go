@@ -158,6 +158,44 @@ func (f *fixture) applyConfig(signed []byte) {
 	time.Sleep(promisedDelay)
 }
 
+func TestGrantDoesNotReturnAfterTemporaryAdminAccess(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "put - genomes/A/file")
+		serial := uint64(1 << 20)
+		publishSigner := func(claims identity.Peer, lifetime time.Duration) {
+			serial++
+			claims.Serial, claims.NotAfter = serial, time.Now().Add(lifetime).Truncate(time.Second)
+			certificatePEM, err := f.Identity.Authority.IssueCertificate(claims, new(f.owner.session.Credentials.GetPublicKey())[:])
+			require.NoError(f, err)
+			require.NoError(f, f.Session.Catalog.PublishCertificates(f.Context(), []catalog.PublishedCertificate{
+				{Subject: claims.GetSubject(), Serial: serial, NotAfter: catalog.NewTimestamp(claims.NotAfter), PEM: certificatePEM},
+			}))
+			time.Sleep(promisedDelay)
+		}
+		permanent := identity.NewClientPeer("owner", identity.Grants{bucket: identity.Admin})
+		withoutAdmin := identity.NewClientPeer("owner", identity.Grants{"home": identity.Read})
+		publishTimedGrant := func() {
+			timed := withoutAdmin
+			timed.TimedGrants = []identity.TimedGrant{{Grants: permanent.Grants, EndsAt: time.Now().Add(20 * time.Second).Truncate(time.Second)}}
+			publishSigner(timed, time.Hour)
+		}
+		waitForEnd := func() { time.Sleep(20 * time.Second) }
+		for _, test := range []struct{ limitAccess, endAccess func() }{
+			{publishTimedGrant, waitForEnd},
+			{func() { publishSigner(permanent, 20*time.Second) }, waitForEnd},
+			{publishTimedGrant, func() { publishSigner(withoutAdmin, time.Hour) }},
+		} {
+			f.createGrant("A", "read", "1h")
+			test.limitAccess()
+			f.visitor.runCommand(0, "get genomes/A/file -")
+			test.endAccess()
+			f.visitor.runCommand(5, "get genomes/A/file -")
+			publishSigner(permanent, time.Hour)
+			f.visitor.runCommand(5, "get genomes/A/file -")
+		}
+	})
+}
+
 func TestGrantEndsWithItsSignerRecipientOrBucket(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.createGrant("A", "list", "1h")

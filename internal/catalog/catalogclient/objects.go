@@ -146,7 +146,7 @@ func (c *Client) GetExpiryRules(ctx context.Context, bucket string) (*catalog.Ex
 
 // GetCORS returns the CORS rules of a bucket. Any grant on it suffices.
 func (c *Client) GetCORS(ctx context.Context, bucket string) (*catalog.CORSConfiguration, error) {
-	return queryVoters(ctx, c, catalog.CORSEndpoint, &catalog.BucketReference{Name: bucket}, findEqualValue)
+	return queryVoters(ctx, c, catalog.CORSEndpoint, &catalog.CORSRequest{Name: bucket}, findEqualValue)
 }
 
 // GetPartPages returns pages of a version, or none once the version's retention has ended.

@@ -47,6 +47,8 @@ func FindNeed(peer *identity.Peer, request any) *Need {
 		if !peer.CanRead(request.Bucket) && !peer.CanWrite(request.Bucket) && request.Validate() == nil {
 			return &Need{request.Bucket, identity.Write, func(d *Decision) error { return d.checkKey(peer.Name, request.Bucket, request.Key, grant.Write) }}
 		}
+	case *catalog.CORSRequest:
+		return FindNeed(peer, (*catalog.BucketReference)(request))
 	case *catalog.BucketReference:
 		if !peer.CanList(request.Name) && !peer.CanWrite(request.Name) {
 			return &Need{request.Name, identity.List, func(d *Decision) error { return d.checkBucket(peer.Name, request.Name, grant.AllActions) }}

@@ -87,6 +87,9 @@ func describeAccess(request any) catalog.Access {
 
 // auditRequest records a request that was denied, or a listing that succeeded. It fails if that listing cannot be recorded.
 func (s *Service) auditRequest(ctx context.Context, peer *identity.Peer, request, value any, err error) error {
+	if _, isCORS := request.(*catalog.CORSRequest); isCORS {
+		return nil
+	}
 	access, code := describeAccess(request), errcode.GetCode(err)
 	if result, isMutation := value.(*catalog.MutationResult); isMutation && err == nil {
 		code = result.Code

@@ -42,10 +42,10 @@ func (s *Service) registerVersionQueries() {
 			return page, err
 		})
 	registerQuery(s, catalog.CORSEndpoint,
-		func(peer *identity.Peer, request *catalog.BucketReference) error {
+		func(peer *identity.Peer, request *catalog.CORSRequest) error {
 			return cmp.Or(catalog.ValidateBucketName(request.Name), requireAnyGrant(peer, request.Name))
 		},
-		func(view *queries.View, _ *identity.Peer, request *catalog.BucketReference) (*catalog.CORSConfiguration, error) {
+		func(view *queries.View, _ *identity.Peer, request *catalog.CORSRequest) (*catalog.CORSConfiguration, error) {
 			return view.GetCORS(request.Name)
 		})
 }

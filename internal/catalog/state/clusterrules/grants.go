@@ -63,12 +63,29 @@ func (t *Rules) storeSigner(certificates [][]byte) identity.PublicKey {
 	return key
 }
 
-// revokeUnauthorizedGrants revokes the grants of key in the buckets that its stored certificate may administer and renewed may not.
-// A later certificate with that permission would otherwise bring them back.
+// revokeUnauthorizedGrants revokes the grants of key in each bucket whose admin permission does not continue from the key's stored
+// certificate to renewed: it is withdrawn now, or has ended by time. A later certificate with that permission would otherwise bring them back.
 func (t *Rules) revokeUnauthorizedGrants(key identity.PublicKey, renewed *identity.Peer) {
 	previous, _, err := identity.ParseSigner(t.GetSigner(key).Certificates)
-	isWithdrawn := func(bucket string) bool { return previous.CanAdminister(bucket) && !renewed.CanAdminister(bucket) }
-	if err != nil || !slices.ContainsFunc(slices.Collect(maps.Keys(previous.Grants)), isWithdrawn) {
+	if err != nil {
+		return
+	}
+	now := t.Counters.Time.ToTime()
+	// formerGrants are those under which key may have signed, and presentGrants those that its stored certificate still has.
+	formerGrants := previous.GetGrantsAt(time.Time{})
+	presentGrants := previous.GetGrantsAt(now)
+	renewedGrants := renewed.GetGrantsAt(now)
+	namedBuckets := slices.Collect(maps.Keys(formerGrants))
+	if !t.HasFormat6() {
+		formerGrants = presentGrants
+		namedBuckets = slices.Collect(maps.Keys(previous.Grants))
+	} else if now.After(previous.NotAfter) {
+		presentGrants = nil
+	}
+	isWithdrawn := func(bucket string) bool {
+		return formerGrants.CanAdminister(bucket) && (!presentGrants.CanAdminister(bucket) || !renewedGrants.CanAdminister(bucket))
+	}
+	if !slices.ContainsFunc(namedBuckets, isWithdrawn) {
 		return
 	}
 	prefix := schema.MakeKey(schema.TableBucket)
