@@ -19,7 +19,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/bench"
-	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/devcluster/devclustertest"
 	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
 )
@@ -302,16 +301,16 @@ func TestUpgradeMigratesKilledCluster(t *testing.T) {
 		t.Skip("needs -previous")
 	}
 	t.Parallel()
-	cluster := prepareFixture(t, previousFixture)
-	previous, current := release{t, *previousPath, cluster.GetDirectory()}, release{t, cluster.GetExecutable(), cluster.GetDirectory()}
-	previous.requireSuccess("dev start --dir DIR", "admin apply-config --force --timeout 2m DIR/ca/cluster.signed", "admin wait-healthy --timeout 5m")
+	directory := t.TempDir()
+	previous, current := release{t, *previousPath, directory}, release{t, devclustertest.BuildExecutable(t), directory}
+	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
+	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --spares 0 --base-port ", devclustertest.ReservePorts(t, 75)))
 	stopLoad := previous.startLoad(0)
 	time.Sleep(2 * time.Second)
 	files := stopLoad()
 	files["genomes/last"] = []byte("acknowledged")
 	previous.requireSuccessWithInput(files["genomes/last"], "put - genomes/last")
-	require.NoError(t, cluster.Kill(t.Context(), devcluster.AllServers))
-	current.requireSuccess("dev migrate --dir DIR", "dev start --dir DIR")
+	current.requireSuccess("dev kill --dir DIR all", "dev migrate --dir DIR", "dev start --dir DIR")
 	current.requireFiles(files)
 	previous.requireFiles(files)
 }

@@ -187,7 +187,7 @@ func TestRecipientReadsCORSRulesAndAStrangerLeavesNoDenial(t *testing.T) {
 		_, err := f.visitor.client.GetBucketCORS(f.Context(), bucket)
 		require.ErrorIs(f, err, coset.ErrPermission)
 		time.Sleep(10 * time.Second) // A voter commits its records of denials within this time.
-		require.NotContains(f, f.owner.runCommand(0, "admin audit-log --bucket genomes"), "visitor")
+		require.NotContains(f, f.owner.runCommand(0, "admin audit-log genomes"), "visitor")
 		f.createGrant("A", "read", "1h")
 		received, err := f.visitor.client.GetBucketCORS(f.Context(), bucket)
 		require.NoError(f, err)
