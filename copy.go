@@ -62,6 +62,9 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 		if err := c.checkDeletable(ctx, from); err != nil {
 			return ObjectInfo{}, err
 		}
+		if c.hasFormat6(ctx) {
+			options.fileTime = encodeFileTime(from.GetFileTime())
+		}
 	}
 	options.CopiedFrom = &from
 	options.movesSource = options.Move

@@ -36,7 +36,7 @@ func newObjectInfo(bucket, key string, summary catalog.VersionSummary) ObjectInf
 		Bucket: bucket, Key: key, Version: summary.ID, Size: summary.Size, ModifiedAt: summary.ModifiedAt.ToTime(), PartCount: summary.PartCount,
 		Versioned: summary.IsVersioned, DeleteMarker: summary.IsDeleteMarker, WriteDuration: summary.WriteDuration,
 		HasAmbiguousDate: summary.HasAmbiguousDate, OtherVersionUntil: summary.OtherVersionUntil, HasPredecessor: summary.HasPredecessor,
-		WriterSession: summary.WriterSession, TagsID: summary.TagsID, Lock: newLock(summary.Lock),
+		WriterSession: summary.WriterSession, TagsID: summary.TagsID, Lock: newLock(summary.Lock), FileTime: decodeFileTime(summary.FileTime),
 	}
 }
 

@@ -25,12 +25,23 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 	}
 	var summary *catalog.VersionSummary
 	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {
+		if options.prepareCommit != nil {
+			if options.Conditions, options.Tags, err = options.prepareCommit(ctx); err != nil {
+				return err
+			}
+		}
+		if options.isAppend && len(options.Tags) == 0 {
+			// The write has left the timeout to a nested write of tags.
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
+			defer cancel()
+		}
 		summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
 		return err
 	}}
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
-		MinDimension: options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0,
+		MinDimension: options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0 || options.isAppend,
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, head writeRequest) error {
 		request.WriteRequest = head
 		return c.uploader.WriteObject(ctx, request)
@@ -64,6 +75,7 @@ func (c Conditions) toCatalog() catalog.Condition {
 		IfMatch: toOptionalTag(c.IfMatch), IfNoneMatch: c.IfNoneMatch, IfNotPurged: c.IfNotPurged, IsRewrite: c.rewriteDimension > 0,
 		IgnoresPurgesUntil: max(0, clampTimestamp(c.IgnoresPurgesUntil)),
 		MayStartMove:       c.MayStartMove, KeepsContents: c.KeepsContents, WriterSession: c.WriterSession, SourceTags: c.sourceTags, Lock: c.Lock.toCatalog(),
+		IsAppend: c.isAppend, FileTime: c.fileTime,
 	}
 }
 

@@ -1,10 +1,13 @@
 package coset
 
 import (
+	"context"
 	"encoding/hex"
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
 )
 
 // Metadata holds name-value pairs of an object. It is sealed inside the coded
@@ -60,6 +63,8 @@ type ObjectInfo struct {
 	HasAmbiguousDate bool
 	// TagsID changes with the version's tags.
 	TagsID TagsID
+	// FileTime is zero unless a mount has set it, or the version was moved; see GetFileTime.
+	FileTime time.Time
 	// Lock may have ended.
 	Lock Lock
 
@@ -134,8 +139,11 @@ type Conditions struct {
 	movesSource bool
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
-	// sourceTags is that of the version that a rewrite or a move replaces.
+	// sourceTags is that of the version that a rewrite, a move or an append replaces.
 	sourceTags TagsID
+	// isAppend and fileTime are those of catalog.Condition.
+	isAppend bool
+	fileTime catalog.Timestamp
 }
 
 // PutOptions configures Put.
@@ -153,6 +161,9 @@ type PutOptions struct {
 	SizeHint int64
 	// StartedAt, unless zero, is the start of ObjectInfo.WriteDuration by this machine's clock.
 	StartedAt time.Time
+
+	// prepareCommit, if set, returns the conditions and tags of the commit, in place of those above.
+	prepareCommit func(context.Context) (Conditions, Tags, error)
 }
 
 // PartOptions configures PutPart. Its fields mean the same as in PutOptions.

@@ -53,6 +53,7 @@ const (
 	AuditCreateGrant         AuditAction = "create-grant"
 	AuditRevokeGrant         AuditAction = "revoke-grant"
 	AuditSetTags             AuditAction = "set-tags"
+	AuditSetFileTime         AuditAction = "set-file-time"
 	AuditExpire              AuditAction = "expire"
 	AuditSetLock             AuditAction = "set-lock"
 	AuditWithdraw            AuditAction = "withdraw"
@@ -66,7 +67,7 @@ var AuditActions = []AuditAction{
 	AuditApplyConfig, AuditSetGroupState, AuditSetRepairLimits, AuditSetQuota, AuditBackup, AuditRestore, AuditReleaseLostShares, AuditPublishCertificates,
 	AuditStat, AuditList, AuditDenied, AuditConfigureBucket, AuditDeleteVersion, AuditExpireVersion, AuditUndelete, AuditPurge,
 	AuditConfirmErasure, AuditConfirmDestroyed, AuditSetGrants, AuditRevoke, AuditConfirmExport, AuditAcceptLostCommits, AuditRecoverCatalog, AuditRequestScrub,
-	AuditChangeHolder, AuditRequestRenewal, AuditSetTags, AuditExpire,
+	AuditChangeHolder, AuditRequestRenewal, AuditSetTags, AuditSetFileTime, AuditExpire,
 	AuditCreateGrant, AuditRevokeGrant, AuditSetLock, AuditWithdraw,
 }
 
@@ -144,6 +145,8 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditUndelete, m.Undelete.Bucket, m.Undelete.Key}
 	case m.Purge != nil:
 		return Access{AuditPurge, m.Purge.Bucket, m.Purge.Key}
+	case m.SetFileTime != nil:
+		return Access{AuditSetFileTime, m.SetFileTime.Bucket, m.SetFileTime.Key}
 	case m.SetLock != nil:
 		return Access{AuditSetLock, m.SetLock.Bucket, m.SetLock.Key}
 	case m.ConfirmErasure != nil:

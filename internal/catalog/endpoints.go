@@ -71,9 +71,12 @@ const WithKeyHistory LookupPurpose = 0x40
 // WithSources is a flag without which the lookup of a version with a manifest is refused. It needs format 5.
 const WithSources LookupPurpose = 0x20
 
+// WithFileTime is a flag that adds the FileTime. It needs format 6.
+const WithFileTime LookupPurpose = 0x10
+
 // GetKind returns the purpose without its flags.
 func (p LookupPurpose) GetKind() LookupPurpose {
-	return p &^ (WithWriteDuration | WithKeyHistory | WithSources)
+	return p &^ (WithWriteDuration | WithKeyHistory | WithSources | WithFileTime)
 }
 
 // StampedLookupRequest is one voter's part of a leaderless lookup.

@@ -170,7 +170,7 @@ func (m *Mutation) ListGrantableKeys() (keys []string) {
 	if movedKey, isMove := m.GetMovedKey(); isMove {
 		return []string{m.DescribeAccess().Key, movedKey}
 	}
-	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil || m.SetTags != nil || m.RecordPartSource != nil {
+	if len(segments) > 0 || m.AbortUpload != nil || m.RenewStream != nil || m.SetTags != nil || m.RecordPartSource != nil || m.SetFileTime != nil {
 		return []string{m.DescribeAccess().Key}
 	}
 	return nil

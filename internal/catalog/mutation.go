@@ -94,6 +94,8 @@ type Mutation struct {
 	SetTags *SetTagsRequest `cbor:"120,keyasint,omitempty"`
 	// SetLock needs format 5.
 	SetLock *SetLockRequest `cbor:"110,keyasint,omitempty"`
+	// SetFileTime needs format 6.
+	SetFileTime *SetFileTimeRequest `cbor:"170,keyasint,omitempty"`
 
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`

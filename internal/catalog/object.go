@@ -73,6 +73,8 @@ type VersionSummary struct {
 	TagsID Tag `cbor:"121,keyasint,omitzero"`
 	// Lock is in the answer to a lookup only with WithKeyHistory.
 	Lock objectlock.Lock `cbor:"110,keyasint,omitzero"`
+	// FileTime is the modification time that a file system shows, or 0 for ModifiedAt. A lookup has it only with WithFileTime.
+	FileTime Timestamp `cbor:"170,keyasint,omitempty"`
 	KeyHistory
 }
 
@@ -125,6 +127,29 @@ type Condition struct {
 	SourceTags Tag `cbor:",omitzero"`
 	// Lock is that of the new version. It needs format 5, versioning and the admin grant.
 	Lock objectlock.Lock `cbor:",omitzero"`
+	// FileTime is that of the new version, unless a rewrite or a move keeps that of its source. It needs format 6.
+	FileTime Timestamp `cbor:",omitempty"`
+	// IsAppend states that the new version starts with the contents of the version IfMatch. That must not be withdrawn, and must have
+	// SourceTags. It needs format 6.
+	IsAppend bool `cbor:",omitempty"`
+}
+
+// SetFileTimeRequest changes the VersionSummary.FileTime of Version, which must be current.
+type SetFileTimeRequest struct {
+	Bucket, Key string
+	Version     Tag
+	FileTime    Timestamp
+}
+
+// UsesFileTimeOrAppend reports whether the mutation has a field that a voter of release 0.5.0 would ignore.
+func (m *Mutation) UsesFileTimeOrAppend() bool {
+	var condition Condition
+	if m.Commit != nil {
+		condition = m.Commit.Condition
+	} else if m.CompleteUpload != nil {
+		condition = m.CompleteUpload.Condition
+	}
+	return m.SetFileTime != nil || condition.FileTime != 0 || condition.IsAppend
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.

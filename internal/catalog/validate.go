@@ -57,6 +57,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return cmp.Or(ValidateBucketName(m.Undelete.Bucket), ValidateKey(m.Undelete.Key))
 	case m.Purge != nil:
 		return m.Purge.Validate()
+	case m.SetFileTime != nil:
+		return cmp.Or(ValidateBucketName(m.SetFileTime.Bucket), ValidateKey(m.SetFileTime.Key))
 	case m.SetLock != nil:
 		return m.SetLock.validate()
 	case m.ConfirmErasure != nil:

@@ -7,6 +7,7 @@ import (
 	"hash"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,7 +27,18 @@ const (
 	ModeName = FileAttributePrefix + "mode"
 	// ChangeStampName holds the inode number and change time of the file that sync has read.
 	ChangeStampName = FileAttributePrefix + "change-stamp"
+	// RcloneMD5Name and S3cmdAttributeName are where those programs store the MD5 of the contents.
+	RcloneMD5Name      = "x-amz-meta-md5chksum"
+	S3cmdAttributeName = "x-amz-meta-s3cmd-attrs"
+	// ChecksumPrefix starts the names of S3's checksums.
+	ChecksumPrefix = "x-amz-checksum-"
 )
+
+// IsDerivedFromContents reports whether the entry with the given name is wrong for any other contents, as a checksum is.
+func IsDerivedFromContents(name string) bool {
+	names := []string{ModificationTimeName, ContentMD5Name, ChangeStampName, RcloneMD5Name, S3cmdAttributeName}
+	return slices.Contains(names, name) || strings.HasPrefix(name, ChecksumPrefix)
+}
 
 // defaultMode is that of a file without a sealed mode, before the umask. No download is executable.
 const defaultMode os.FileMode = 0o666

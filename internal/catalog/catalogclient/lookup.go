@@ -33,6 +33,10 @@ func (c *Client) LookupVersion(ctx context.Context, request catalog.LookupReques
 		return nil, err
 	}
 	request.Purpose |= catalog.WithWriteDuration | catalog.WithKeyHistory | catalog.WithSources
+	// The CA signs the end of an upgrade only when every voter runs the new release.
+	if c.credentials.GetConfig().HasCatalogFormat6() || c.GetCachedMap().HasFormat6() {
+		request.Purpose |= catalog.WithFileTime
+	}
 	version, err := c.findVersion(c.startQuery(ctx), &request)
 	switch code := errcode.GetCode(err); {
 	case code == errcode.NotFound || code == errcode.BucketNotFound:

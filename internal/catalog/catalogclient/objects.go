@@ -41,6 +41,15 @@ func (c *Client) RecordPartSource(ctx context.Context, request catalog.PartSourc
 	return err
 }
 
+// SetFileTime changes the file time of a current version.
+func (c *Client) SetFileTime(ctx context.Context, request catalog.SetFileTimeRequest) error {
+	if err := c.RequireFormat6(ctx, "a file time"); err != nil {
+		return err
+	}
+	_, err := c.executeMutation(ctx, &catalog.Mutation{SetFileTime: &request})
+	return err
+}
+
 // SetTags replaces the tags of a version. Its errors are those of Commit.
 func (c *Client) SetTags(ctx context.Context, request catalog.SetTagsRequest) error {
 	_, err := c.executeMutation(ctx, &catalog.Mutation{SetTags: &request})

@@ -47,7 +47,7 @@ func listAccesses(mutation *catalog.Mutation) []access {
 	case !mutation.NeedsTicket():
 		return nil
 	case mutation.Commit != nil, mutation.CompleteUpload != nil, mutation.AbortUpload != nil, mutation.Undelete != nil, mutation.SetTags != nil, mutation.SetLock != nil,
-		mutation.Purge != nil && !mutation.Purge.IsPrefix:
+		mutation.SetFileTime != nil, mutation.Purge != nil && !mutation.Purge.IsPrefix:
 		return append(accesses, key.makeExclusiveAccess())
 	case mutation.CreateUpload != nil:
 		return append(accesses, key.makeSharedAccess())

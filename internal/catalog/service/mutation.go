@@ -69,6 +69,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, err
 		}
 	}
+	if mutation.UsesFileTimeOrAppend() {
+		if err := s.getMap().RequireFormat6("a file time or an append"); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
 		if err := s.host.CheckConfig(config); err != nil {

@@ -132,6 +132,8 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.UndeleteVersion(mutation.Undelete)
 	case mutation.Purge != nil:
 		return t.PurgeKeys(mutation.Purge)
+	case mutation.SetFileTime != nil:
+		return t.SetFileTime(mutation.SetFileTime)
 	case mutation.SetLock != nil:
 		return t.SetLock(mutation.SetLock)
 	case mutation.ConfirmErasure != nil:

@@ -23,8 +23,8 @@ const (
 	UserPrefix          = "x-amz-meta-"
 	DefaultContentType  = "binary/octet-stream"
 	ContentMD5Name      = metadata.ContentMD5Name
-	RcloneMD5Name       = UserPrefix + "md5chksum"
-	S3cmdAttributeName  = UserPrefix + "s3cmd-attrs"
+	RcloneMD5Name       = metadata.RcloneMD5Name
+	S3cmdAttributeName  = metadata.S3cmdAttributeName
 	fileAttributePrefix = metadata.FileAttributePrefix
 	FileModeName        = metadata.ModeName
 	// UploadEntryPrefix starts the names under which CreateMultipartUpload describes its request. S3 clients do not see them.

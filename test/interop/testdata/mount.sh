@@ -35,6 +35,16 @@ run_programs() (
 	cp -r inputs copied
 	rsync -a --whole-file inputs/ synced
 	snakemake --cores 2 --snakefile "$HOME/Snakefile"
+	snakemake --cores 2 --snakefile "$HOME/Snakefile" --forceall
+	# A second rsync and a second make find nothing to do, also after a rename.
+	rsync -a --whole-file "$HOME/inputs/" archived
+	rsync -a --whole-file --itemize-changes "$HOME/inputs/" archived | grep '^>' >results/changes.txt || true
+	printf 'count.txt: region.sam\n\twc -l <$< >$@.tmp && mv $@.tmp $@\n' >results/Makefile
+	make -C results
+	mv results final
+	make -C final --question
+	touch final/region.sam
+	make -C final --question || echo outdated >final/state.txt
 )
 
 mkdir local

@@ -197,6 +197,8 @@ func listMutationConflictKeys(mutation *catalog.Mutation) []string {
 		keys = append(keys, makeConflictKey(mutation.SetTags.Bucket, mutation.SetTags.Key))
 	case mutation.Undelete != nil:
 		keys = append(keys, makeConflictKey(mutation.Undelete.Bucket, mutation.Undelete.Key))
+	case mutation.SetFileTime != nil:
+		keys = append(keys, makeConflictKey(mutation.SetFileTime.Bucket, mutation.SetFileTime.Key))
 	case mutation.SetLock != nil:
 		keys = append(keys, makeConflictKey(mutation.SetLock.Bucket, mutation.SetLock.Key))
 	case mutation.Purge != nil && mutation.Purge.IsPrefix:

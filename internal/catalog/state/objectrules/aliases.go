@@ -30,6 +30,7 @@ func (t *Rules) recordUndelete(bucket *schema.BucketRecord, entry *schema.Histor
 	t.storeAlias(bucket, entry, object, entry.GetStartTime(), earlierTimes)
 	object.ModifiedAt, object.RestoredAt, object.Aliases = t.getChangeTime(bucket, entry.Key), nil, append(object.Aliases, entry.Sequence)
 	object.WriteDuration = 0
+	object.FileTime = 0
 	if len(object.Aliases) > catalog.MaxRestoreTimeCount {
 		t.destroyAliases(bucket, entry.Key, object.Aliases[:1])
 		object.Aliases = object.Aliases[1:]

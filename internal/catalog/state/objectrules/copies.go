@@ -1,6 +1,7 @@
 package objectrules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -59,6 +60,9 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	prepared := &preparedCopy{request: request, original: original, lastSource: sources[len(sources)-1]}
 	if prepared.references = t.ListReferences(prepared.lastSource); len(prepared.references) >= catalog.MaxReferenceCount {
 		return nil, errcode.New(errcode.InvalidPart, "the segments of key %q have had %d users", from.Key, len(prepared.references))
+	}
+	if from.IsMoved && t.HasFormat6() {
+		object.FileTime = cmp.Or(original.FileTime, original.ModifiedAt)
 	}
 	// A copy costs as much as its original, which it may outlast. A move changes no lab's usage.
 	object.Size, object.PartCount, object.HasManifest, object.Hint = original.Size, original.PartCount, true, request.Manifest.Hint

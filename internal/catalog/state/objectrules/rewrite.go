@@ -1,6 +1,8 @@
 package objectrules
 
 import (
+	"cmp"
+
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
@@ -25,7 +27,11 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	if err == nil && condition.Lock != (objectlock.Lock{}) {
 		err = checkLockable(bucket)
 	}
+	if err == nil && condition.IsAppend {
+		err = t.checkAppend(bucket, key, previous, condition)
+	}
 	if !isRewrite(condition) {
+		object.FileTime = cmp.Or(object.FileTime, condition.FileTime)
 		if err == nil {
 			err = t.checkKeyUnchanged(bucket, key, previous)
 		} else if errcode.GetCode(err) == errcode.WriteOnce && condition.IfMatch != nil {
@@ -49,9 +55,18 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	}
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
+	object.FileTime = previous.FileTime
 	object.PendingMoveCount, object.TagsChangedAt = previous.PendingMoveCount, previous.TagsChangedAt
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil
+}
+
+// checkAppend applies catalog.Condition.IsAppend to previous, which may be nil.
+func (t *Rules) checkAppend(bucket *schema.BucketRecord, key string, previous *schema.ObjectRecord, condition catalog.Condition) error {
+	if previous == nil || previous.Lock.IsWithdrawn {
+		return catalog.NewLookupError(errcode.NotFound, bucket.Name, key)
+	}
+	return t.checkSourceTags(key, previous, condition)
 }
 
 // findReplacedObject returns the kept version that a rewrite names, or else the current version, or nil.

@@ -3,6 +3,7 @@ package objectrules
 import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // getChangeTime returns the time of the command's change of key. In a versioned bucket it is later than the key's other entries,
@@ -18,4 +19,23 @@ func (t *Rules) getChangeTime(bucket *schema.BucketRecord, key string) catalog.T
 		}
 	}
 	return changeTime
+}
+
+// SetFileTime also changes a version that is locked or in a write-once bucket, because no rule depends on the file time.
+func (t *Rules) SetFileTime(request *catalog.SetFileTimeRequest) error {
+	bucket, err := t.GetBucketRecord(request.Bucket)
+	if err != nil {
+		return err
+	}
+	object := t.FindObject(bucket.Name, request.Key)
+	if object == nil || object.Lock.IsWithdrawn {
+		return catalog.NewLookupError(errcode.NotFound, bucket.Name, request.Key)
+	}
+	if catalog.GetTag(object.Head) != request.Version {
+		return errcode.New(errcode.Precondition, "key %q no longer has the version %x", request.Key, request.Version)
+	}
+	object.FileTime = request.FileTime
+	t.StoreRecord(schema.MakeObjectKey(bucket.Name, request.Key), object)
+	t.appendVersionAudit(catalog.AuditSetFileTime, bucket.Name, request.Key, request.Version)
+	return nil
 }

@@ -61,6 +61,12 @@ func (v *View) LookupVersionAs(request *catalog.LookupRequest, isAdministrator b
 	} else if version.KeyHistory, version.Lock = (catalog.KeyHistory{}), (objectlock.Lock{}); version.Alias != nil {
 		version.Alias.KeyHistory = catalog.KeyHistory{}
 	}
+	if request.Purpose&catalog.WithFileTime == 0 {
+		version.FileTime = 0
+		if version.Alias != nil {
+			version.Alias.FileTime = 0
+		}
+	}
 	if request.Purpose&catalog.WithSources == 0 {
 		version.TagsID = catalog.Tag{}
 	}

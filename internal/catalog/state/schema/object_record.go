@@ -35,6 +35,8 @@ type ObjectRecord struct {
 	// LockSequence is that of the last entry of the lock log for the version, or 0.
 	Lock         objectlock.Lock
 	LockSequence uint64
+	// FileTime is that of catalog.VersionSummary.
+	FileTime catalog.Timestamp
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -64,8 +66,9 @@ type versionedObject struct {
 	Lock             objectlock.Lock     `cbor:"110,keyasint,omitzero"`
 	LockSequence     uint64              `cbor:"111,keyasint,omitempty"`
 	catalog.KeyHistory
-	Tags          segment.ID       `cbor:"120,keyasint,omitzero"`
-	TagsChangedAt catalog.Position `cbor:"121,keyasint,omitempty"`
+	Tags          segment.ID        `cbor:"120,keyasint,omitzero"`
+	TagsChangedAt catalog.Position  `cbor:"121,keyasint,omitempty"`
+	FileTime      catalog.Timestamp `cbor:"170,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -77,6 +80,7 @@ func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 	return catalog.VersionSummary{
 		ID: catalog.GetTag(r.Head), Size: r.Size, ModifiedAt: r.ModifiedAt, PartCount: r.PartCount, IsVersioned: r.IsVersioned,
 		WriteDuration: r.WriteDuration, HasAmbiguousDate: r.HasAmbiguousDate, KeyHistory: r.History, TagsID: r.GetTagsID(), Lock: r.Lock,
+		FileTime: r.FileTime,
 	}
 }
 
@@ -94,12 +98,12 @@ func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 &&
-		r.LockSequence == 0 {
+		r.LockSequence == 0 && r.FileTime == 0 {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
-		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt,
+		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt, r.FileTime,
 	}), nil
 }
 
@@ -115,5 +119,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
 	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
 	r.Lock, r.LockSequence = stored.Lock, stored.LockSequence
+	r.FileTime = stored.FileTime
 	return err
 }
