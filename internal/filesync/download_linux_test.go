@@ -138,6 +138,10 @@ func TestTreeDownloadNamesKeyThatIsAlsoItsPrefix(t *testing.T) {
 			require.Equal(t, map[string]string{"sample": "A"}, clitest.ReadTree(t, "archive"))
 			clitest.RunSuccessfully(t, strings.Fields(command+" genomes/run/ ./archive")...)
 		}
+		for _, command := range []string{"cp", "mv"} {
+			_, stderr := clitest.RunWithInput(t, base.ExitFailure, "", command, "-r", "genomes/run", "genomes/copy")
+			require.Contains(t, stderr, "genomes/run is a key as well as a prefix")
+		}
 	})
 }
 

@@ -134,18 +134,31 @@ func IsDirectoryMarker(info coset.ObjectInfo) bool {
 	return info.Size == 0 && strings.HasSuffix(info.Key, "/")
 }
 
+// ReportOmittedKey counts the key that has the name of the tree source, if any, as a failed file. rm -r deletes that key too, so no
+// transfer of the tree may omit it silently.
+func (t *TreeTransfer) ReportOmittedKey(client *coset.Client, source objectpath.Path) error {
+	prefix := source.GetDirectoryPrefix()
+	if prefix == source.Key {
+		return nil
+	}
+	_, err := client.Stat(t.Ctx, source.Bucket, source.Key)
+	if errors.Is(err, coset.ErrNotFound) {
+		return nil
+	} else if err == nil {
+		t.recordResult(errcode.New(errcode.Invalid, "%s is a key as well as a prefix, and was omitted; transfer it without -r, "+
+			"and name the tree as %s", source, objectpath.Path{Bucket: source.Bucket, Key: prefix}))
+	}
+	return err
+}
+
 // visitKeys calls visit, in parallel, for the keys under source. IsOptional means that the caller has found none, and reports that.
 func visitKeys(
 	ctx context.Context, errorOutput io.Writer, client *coset.Client, source objectpath.Path, isOptional bool,
 	visit func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error,
 ) error {
 	prefix, tree := source.GetDirectoryPrefix(), NewTreeTransfer(ctx, errorOutput)
-	if prefix != source.Key && !isOptional {
-		// rm -r deletes this key too, so a download must not omit it silently.
-		if _, err := client.Stat(tree.Ctx, source.Bucket, source.Key); err == nil {
-			tree.recordResult(errcode.New(errcode.Invalid, "%s is a key as well as a prefix, and was not fetched; get it without -r, "+
-				"and name the tree as %s", source, objectpath.Path{Bucket: source.Bucket, Key: prefix}))
-		} else if !errors.Is(err, coset.ErrNotFound) {
+	if !isOptional {
+		if err := tree.ReportOmittedKey(client, source); err != nil {
 			return tree.Finish(err)
 		}
 	}

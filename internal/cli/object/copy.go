@@ -97,5 +97,5 @@ func (c *copier) startTree(transfer *filesync.TreeTransfer, source, destination 
 	if !isFound {
 		return errcode.New(errcode.NotFound, "no key is under %s", source)
 	}
-	return nil
+	return transfer.ReportOmittedKey(c.client, source)
 }
