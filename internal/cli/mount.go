@@ -18,21 +18,24 @@ func newMountCommand(flags *base.Flags) *cobra.Command {
 		Short: "Serve a bucket or a prefix as a directory, on Linux",
 		Long: `Serve a bucket or a prefix as a directory until SIGINT, SIGTERM or fusermount3 -u.
 
-An open file reads one version, and a new open reads the latest. Files are written in sequence, and stored
-once fsync or the last close succeeds. A close is the last if no process still has the descriptor, so a
-background child delays it. A shell ignores the error of its own close, which is then only printed here.
+An open file reads one version, and a new open reads the latest. A file is stored once fsync, a write with
+O_SYNC or the last close succeeds. A child that has inherited the descriptor delays that until it closes it.
+Until then, the mount refuses to open the file for reading. If /proc hides a process that may have the
+descriptor, the file is stored just after the last close has returned.
 
-Writes since then are discarded if a signal kills, while it has the descriptor, the process that opened
-the file, one that wrote, an ancestor that shared it with a writer, or the last one that has it. A process
-that catches the signal and exits is not killed.
+A shell ignores the error of its own close. After a failed close, the mount therefore refuses to open the
+file until it is written again, and exits with an error. The cause of each failure is printed here.
 
-An earlier close also stores the file if it is open for writing twice, or if /proc hides the remaining
-processes (other namespaces or users). Other than those just named, a process is overlooked if it is older
-than the open, has only a close-on-exec descriptor, or forks or moves its descriptor during that close.
+Writes since the last fsync are discarded if the job is killed: if a signal other than SIGPIPE ends the
+process that opened the file, or a command that wrote last and is no worker of that process. An exit code
+of 128 plus the signal counts too. The mount sees no kill outside its PID namespace.
 
-An append uploads the whole file again. Modes and times that programs set are not stored. Links, writes at
-other offsets, and opening, renaming or deleting a file that is being written fail. mv copies a directory;
-coset mv -r moves no data. The cause of each failure is printed here.`,
+A file above 8 MiB, or one that is stored already, is written in sequence. While a large file is being
+written, it cannot be renamed, and fails if another client's append comes first. An append uploads the
+whole file again. Modes and owners are not stored, and links fail. Locks apply to this mount only.
+
+A directory is renamed key by key, and its time is that of the latest change below it. A listing ends with
+an error if it omits a key that is no valid path, or a directory that has the name of a file.`,
 		Args: cobra.ExactArgs(2),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := objectpath.Parse(arguments[0])

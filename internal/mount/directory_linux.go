@@ -4,182 +4,226 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
 )
 
-// directoryTimeout is how long the kernel caches that a name is a directory. It caches no file name and no listing.
-const directoryTimeout = time.Second
-
-// directory is a prefix. It exists while it has a key, which may be the empty object that Mkdir stores under the prefix itself.
+// directory is a prefix. It exists while it has a key, which may be its marker: an empty object under the prefix itself.
+// The mutex of fileSystem guards it.
 type directory struct {
-	fs.Inode
-	system *fileSystem
+	// number is the inode number that programs see.
+	number uint64
 	prefix string
-	// isRetained keeps a directory after this mount has changed its entries, so that it does not disappear with its last key.
-	isRetained atomic.Bool
+	// removalCount counts the removals of entries that are in progress, during which the directory may have no key.
+	removalCount int
+
+	// listedTime is what a listing has shown, or zero. changedAt is the time of the latest change that is known otherwise.
+	listedTime, changedAt time.Time
+	// resetCount tells a listing that its time has become invalid meanwhile.
+	resetCount int
+	// hasDeletion means that a key has been deleted since the directory was found to exist.
+	hasDeletion bool
 }
 
-var _ interface {
-	fs.NodeLookuper
-	fs.NodeReaddirer
-	fs.NodeCreater
-	fs.NodeMkdirer
-	fs.NodeRmdirer
-	fs.NodeUnlinker
-	fs.NodeRenamer
-	fs.NodeSetattrer
-	fs.NodeFsyncer
-	fs.NodeStatfser
-} = (*directory)(nil)
-
-func findChild[Node any](d *directory, name string) (node *Node) {
-	if child := d.GetChild(name); child != nil {
-		node, _ = any(child.Operations()).(*Node)
-	}
+// addDirectory replaces any earlier inode of prefix. The caller holds mutex, and adds a reference to the result.
+func (s *fileSystem) addDirectory(prefix string) *inode {
+	node := s.addInode(&inode{directory: &directory{number: s.allocateNumber(prefix), prefix: prefix}})
+	s.directories[prefix] = node
 	return node
 }
 
-func (d *directory) isUploading(name string) bool {
-	child := findChild[file](d, name)
-	return child != nil && child.isUploading(d.prefix+name)
-}
-
-// Lookup prefers a file to a directory of the same name.
-func (d *directory) Lookup(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	child := findChild[file](d, name)
-	if child == nil || !child.isUploading(d.prefix+name) {
-		info, err := d.system.Client.Stat(d.system.ctx, d.system.Bucket, d.prefix+name)
-		if errors.Is(err, coset.ErrNotFound) {
-			return d.lookUpDirectory(ctx, name, out)
-		} else if err != nil {
-			return nil, d.system.reportError("lookup", d.prefix+name, err)
-		}
-		if child == nil || !child.adoptVersion(info) {
-			child = d.newFile(ctx, info, child)
+// listDrafts returns the keys under prefix that are being written, which the catalog may not have yet.
+func (s *fileSystem) listDrafts(prefix string) (keys []string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for f := range s.drafts {
+		if !f.isUnlinked && strings.HasPrefix(f.key, prefix) {
+			keys = append(keys, f.key)
 		}
 	}
-	child.fillAttributes(&out.Attr)
-	return &child.Inode, 0
+	return keys
 }
 
-// newFile keeps the inode number of previous, if any, because cp skips a file whose number changes between stat and open.
-func (d *directory) newFile(ctx context.Context, info coset.ObjectInfo, previous *file) *file {
-	identity := fs.StableAttr{Mode: fuse.S_IFREG, Gen: d.system.generation.Add(1)}
-	if previous != nil {
-		identity.Ino = previous.StableAttr().Ino
+// isKeptLocally reports whether a directory exists on this mount even without a key.
+func (s *fileSystem) isKeptLocally(prefix string) bool {
+	if prefix == s.Prefix || len(s.listDrafts(prefix)) > 0 {
+		return true
 	}
-	child := &file{system: d.system, info: info, renamedVersions: map[coset.VersionID]coset.VersionID{}}
-	d.NewInode(ctx, child, identity)
-	return child
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for d := range s.changingDirectories {
+		if strings.HasPrefix(d.prefix, prefix) {
+			return true
+		}
+	}
+	return false
 }
 
-func (d *directory) lookUpDirectory(ctx context.Context, name string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	child := findChild[directory](d, name)
-	if child == nil || !child.isRetained.Load() {
-		page, err := d.system.Client.List(d.system.ctx, d.system.Bucket, coset.ListOptions{Prefix: d.prefix + name + "/", Limit: 1})
+// listFirstKeys returns at most limit keys under prefix, the marker first.
+func (s *fileSystem) listFirstKeys(prefix string, limit int) (objects []coset.ObjectInfo, err error) {
+	options := coset.ListOptions{Prefix: prefix}
+	for isTruncated := len(prefix) <= coset.MaxKeyLength; isTruncated && len(objects) < limit; {
+		options.Limit = limit - len(objects)
+		page, err := s.Client.List(s.ctx, s.Bucket, options)
 		if err != nil {
-			return nil, d.system.reportError("lookup", d.prefix+name, err)
-		} else if len(page.Objects) == 0 {
-			return nil, syscall.ENOENT
+			return nil, err
 		}
+		objects = append(objects, page.Objects...)
+		isTruncated = page.Truncated
+		options.StartAfter = page.NextStartAfter
 	}
-	out.SetEntryTimeout(directoryTimeout)
-	if child != nil {
-		return &child.Inode, 0
-	}
-	return d.newDirectory(ctx, name), 0
+	return objects, nil
 }
 
-func (d *directory) newDirectory(ctx context.Context, name string) *fs.Inode {
-	return d.NewInode(ctx, &directory{system: d.system, prefix: d.prefix + name + "/"}, fs.StableAttr{Mode: fuse.S_IFDIR})
-}
-
-func (d *directory) Create(ctx context.Context, name string, flags, _ uint32, out *fuse.EntryOut) (*fs.Inode, fs.FileHandle, uint32, syscall.Errno) {
-	d.isRetained.Store(true)
-	child := d.newFile(ctx, coset.ObjectInfo{Key: d.prefix + name}, nil)
-	// Without O_TRUNC, the caller does not intend to replace what another client has stored since the lookup.
-	conditions := coset.Conditions{IfNoneMatch: flags&syscall.O_EXCL != 0 || flags&syscall.O_TRUNC == 0}
-	handle := child.addWriter(ctx)
-	if err := handle.startUpload(conditions); err != nil {
-		child.removeWriter(handle)
-		return nil, nil, 0, d.system.reportError("create", d.prefix+name, err)
+func (s *fileSystem) hasDirectory(prefix string) (bool, error) {
+	if s.isKeptLocally(prefix) {
+		return true, nil
 	}
-	child.fillAttributes(&out.Attr)
-	return &child.Inode, handle, fuse.FOPEN_DIRECT_IO, 0
-}
-
-func (d *directory) Mkdir(ctx context.Context, name string, _ uint32, _ *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
-	key := d.prefix + name + "/"
-	if _, err := d.system.Client.Put(d.system.ctx, d.system.Bucket, key, strings.NewReader(""), coset.PutOptions{}); err != nil {
-		return nil, d.system.reportError("mkdir", key, err)
+	objects, err := s.listFirstKeys(prefix, 1)
+	if err != nil || len(objects) > 0 || s.isKeptLocally(prefix) {
+		return true, err
 	}
-	return d.newDirectory(ctx, name), 0
+	return false, nil
 }
 
-func (d *directory) Rmdir(_ context.Context, name string) syscall.Errno {
-	key := d.prefix + name + "/"
-	page, err := d.system.Client.List(d.system.ctx, d.system.Bucket, coset.ListOptions{Prefix: key, StartAfter: key, Limit: 1})
+// getNewKey is getChildKey for an entry that will be stored. It checks the directory, which the kernel may have cached.
+func (s *fileSystem) getNewKey(parentID uint64, name string) (string, error) {
+	key, err := s.getChildKey(parentID, name)
 	if err != nil {
-		return d.system.reportError("rmdir", key, err)
+		return key, err
 	}
-	if child := findChild[directory](d, name); len(page.Objects) > 0 || child != nil && len(child.listLocalEntries()) > 0 {
-		return syscall.ENOTEMPTY
+	exists, err := s.hasDirectory(strings.TrimSuffix(key, name))
+	if err != nil {
+		return key, err
+	} else if !exists {
+		return key, errRemoved
 	}
-	return d.deleteKey(key)
+	return key, nil
 }
 
-func (d *directory) Unlink(_ context.Context, name string) syscall.Errno {
-	if d.isUploading(name) {
-		return d.system.reportError("delete", d.prefix+name, errUploading)
-	}
-	return d.deleteKey(d.prefix + name)
+// createMarker returns coset.ErrPrecondition if the marker exists.
+func (s *fileSystem) createMarker(prefix string) error {
+	_, err := s.Client.PutFile(context.WithoutCancel(s.ctx), s.Bucket, prefix, strings.NewReader(""), coset.FileOptions{IfNoneMatch: true})
+	return err
 }
 
-func (d *directory) deleteKey(key string) syscall.Errno {
-	d.isRetained.Store(true)
-	if err := d.system.Client.Delete(d.system.ctx, d.system.Bucket, key); !errors.Is(err, coset.ErrNotFound) {
-		return d.system.reportError("delete", key, err)
+// removeEntry calls remove, which takes an entry out of the directory with the node ID parentID. If that leaves the directory
+// without a key, it stores the marker, so that the directory and its ancestors stay on every machine.
+func (s *fileSystem) removeEntry(parentID uint64, remove func() error) error {
+	d := s.getInode(parentID).directory
+	prefix := s.waitForPrefix(d)
+	if prefix == s.Prefix {
+		return remove()
 	}
-	return 0
+	// A marker that disappears from now on is removed by another client's rmdir, which must not be undone.
+	objects, err := s.listFirstKeys(prefix, 1)
+	if err != nil {
+		return err
+	} else if len(objects) > 0 && objects[0].Key == prefix {
+		return remove()
+	}
+	s.countRemoval(d, +1)
+	defer s.countRemoval(d, -1)
+	if err := remove(); err != nil {
+		return err
+	}
+	if objects, err = s.listFirstKeys(prefix, 1); err == nil && len(objects) == 0 {
+		err = s.createMarker(prefix)
+	}
+	if !errors.Is(err, coset.ErrPrecondition) {
+		// The entry is removed, so the call succeeds.
+		s.reportError("keeping an empty directory", prefix, err)
+	}
+	return nil
 }
 
-func (d *directory) Rename(_ context.Context, name string, newParent fs.InodeEmbedder, newName string, flags uint32) syscall.Errno {
-	child, destination := findChild[file](d, name), newParent.(*directory)
-	var err error
+func (s *fileSystem) countRemoval(d *directory, change int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d.removalCount += change
+	s.changingDirectories[d] = true
+	if d.removalCount == 0 {
+		delete(s.changingDirectories, d)
+	}
+}
+
+func (s *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	key, err := s.getNewKey(in.NodeId, name)
+	if err == nil && len(key) == coset.MaxKeyLength {
+		err = errLongName
+	}
+	if err == nil {
+		err = s.createMarker(key + "/")
+	}
+	if errors.Is(err, coset.ErrPrecondition) {
+		return fuse.Status(syscall.EEXIST)
+	} else if err != nil {
+		return s.reportError("mkdir", key, err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.addDirectory(key + "/").fillEntry(out)
+	return fuse.OK
+}
+
+// checkEmpty returns the marker of an empty directory, or nil if it has none.
+func (s *fileSystem) checkEmpty(prefix string) (*coset.ObjectInfo, error) {
+	if len(s.listDrafts(prefix)) > 0 {
+		return nil, errNotEmpty
+	}
+	objects, err := s.listFirstKeys(prefix, 2)
 	switch {
-	case flags&^unix.RENAME_NOREPLACE != 0:
-		err = refusal{syscall.EINVAL, "only the flag RENAME_NOREPLACE is supported"}
-	case child == nil:
-		err = refusal{syscall.EXDEV, "a directory cannot be renamed atomically; mv copies it instead, and coset mv -r moves no data"}
-	case d.isUploading(name) || destination.isUploading(newName):
-		err = errUploading
-	default:
-		d.isRetained.Store(true)
-		err = child.moveTo(destination.prefix+newName, coset.Conditions{IfNoneMatch: flags != 0})
+	case err != nil || len(objects) == 0:
+		return nil, err
+	case len(objects) > 1 || objects[0].Key != prefix || objects[0].Size > 0:
+		return nil, errNotEmpty
 	}
-	return d.system.reportError("rename", d.prefix+name, err)
+	return &objects[0], nil
 }
 
-// Setattr ignores the mode and the times, as that of a file does.
-func (d *directory) Setattr(_ context.Context, _ fs.FileHandle, in *fuse.SetAttrIn, out *fuse.AttrOut) syscall.Errno {
-	out.Mode = 0o755
-	return d.system.reportError("chown", d.prefix, checkOwner(in))
+// deleteMarker deletes only the version that was found to be empty.
+func (s *fileSystem) deleteMarker(marker *coset.ObjectInfo) error {
+	results, err := s.Client.DeleteObjects(s.ctx, s.Bucket, []coset.Deletion{{Key: marker.Key, IfMatch: marker.Version}})
+	if err != nil {
+		return err
+	}
+	return results[0]
 }
 
-// Fsync has nothing to do, because each change of a directory is acknowledged before it returns.
-func (d *directory) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno { return 0 }
+func (s *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	key, err := s.getChildKey(header.NodeId, name)
+	if err != nil {
+		return s.reportError("rmdir", key, err)
+	}
+	err = s.removeEntry(header.NodeId, func() error {
+		marker, err := s.checkEmpty(key + "/")
+		if err != nil {
+			return err
+		} else if marker == nil {
+			return coset.ErrNotFound
+		}
+		return s.deleteMarker(marker)
+	})
+	if err == nil {
+		// The kernel refuses every use of the inode from now on.
+		s.mutex.Lock()
+		delete(s.directories, key+"/")
+		s.mutex.Unlock()
+	}
+	return s.reportError("rmdir", key, err)
+}
 
-// Statfs reports a nominal 1 PiB of free space, because some programs refuse to write to a file system that has none.
-func (d *directory) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+// FsyncDir has nothing to do, because each change of a directory is acknowledged before it returns.
+func (s *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+
+// StatFs reports a nominal 1 PiB of free space, because some programs refuse to write to a file system that has none.
+func (s *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	const blockCount = 1 << 50 / blockBytes
 	*out = fuse.StatfsOut{Blocks: blockCount, Bfree: blockCount, Bavail: blockCount, Bsize: blockBytes, Frsize: blockBytes, NameLen: unix.NAME_MAX}
-	return 0
+	return fuse.OK
 }

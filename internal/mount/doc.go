@@ -1,7 +1,7 @@
 // Package mount serves a bucket or a prefix as a FUSE file system, on Linux.
 //
-// No kernel cache can mix versions: all file I/O is direct, the kernel repeats the lookup of a file at each open, and an inode does not
-// change its version while it has a reader. See journal/decisions/mount.md.
+// No kernel cache can mix versions: the kernel repeats the lookup of a file at each open, each version has its own inode, and the
+// writers of a key have another. They share a draft, which fsync or the last close publishes. See journal/decisions/mount.md.
 package mount
 
 import (

@@ -4,12 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
-	"testing"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
 // runJob runs script with the named pipe $gate. It returns once all its processes have exited, because they inherit its standard error.
@@ -40,7 +36,10 @@ func testKilledJobStoresNothing(f fixture) {
 		"opener":     `bash -c '{ /bin/echo one; kill -KILL $$; } >opener' || true`,
 		"second":     `{ /bin/echo one; sh -c 'echo two; kill -KILL $$' || true; } >second`,
 		"ancestor":   `{ sh -c '/bin/echo one; kill -KILL $$' || true; } >ancestor`,
-		"background": `{ /bin/echo one; (read -r <"$gate") & } >background; kill -KILL $!; wait`,
+		"background": `{ (read -r <"$gate"; echo one; kill -KILL $BASHPID) & } >background; echo >"$gate"; wait`,
+		"dash":       `sh -c 'sh -c "echo one; kill -TERM \$\$" >dash; exit $?' || true`,
+		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
+		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
 	} {
 		f.putText(name, "old")
@@ -50,6 +49,7 @@ func testKilledJobStoresNothing(f fixture) {
 }
 
 func testLastCloseReportsFailure(f fixture) {
+	f.expectLoss()
 	output := f.openFile("a", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	command := exec.CommandContext(f.Context(), "echo", "second")
 	command.Stdout = output
@@ -59,33 +59,84 @@ func testLastCloseReportsFailure(f fixture) {
 	require.Equal(f, "first", f.getStoredText("a"))
 }
 
-func TestKnownBugMountCommitsBeforeTheLastClose(t *testing.T) {
-	f := startMount(t, startLab(t))
+func testSecondOpenPublishesNoFragment(f fixture) {
 	f.putText("a", "old")
-	f.runJob(`exec 3>>a; bash -c '{ /bin/echo one; kill -KILL $$; } >a' || true`)
-	stored := f.getStoredText("a")
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Equal(t, "old", stored, "a second open for writing makes every close commit")
-	})
+	f.runJob(`exec 3>>a; bash -c '{ /bin/echo one; kill -KILL $$; } >a' || true; bash -c '{ /bin/echo one; kill -KILL $$; } >>a' || true`)
+	require.Equal(f, "old", f.getStoredText("a"))
+	f.runJob(`bash -c 'echo one; /bin/echo two >&2; echo three' >>a 2>>a`)
+	require.Equal(f, "oldone\ntwo\nthree\n", f.getStoredText("a"))
+
+	first, second := f.openFile("b", os.O_WRONLY|os.O_CREATE|os.O_TRUNC), f.openFile("b", os.O_WRONLY|os.O_TRUNC)
+	f.writeText(first, "first")
+	_, err := second.WriteString("2nd")
+	require.ErrorIs(f, err, syscall.EBUSY)
+	require.ErrorIs(f, second.Close(), syscall.EBUSY)
+	require.NoError(f, first.Close())
+	require.Equal(f, "first", f.runScript("cat b"))
 }
 
-func TestKnownBugShellIgnoresFailedCommit(t *testing.T) {
-	f := startMount(t, startLab(t))
+func testSuccessfulJobKeepsFile(f fixture) {
+	for name, script := range map[string]string{
+		"idle":       `{ /bin/echo one; /bin/echo two; (read -r <"$gate") & } >idle; kill -KILL $!; wait`,
+		"fork":       `{ echo one; (echo two; kill -KILL $BASHPID) || true; } >fork`,
+		"terminated": `{ echo one; sh -c 'echo two; kill -TERM $$' || true; } >terminated`,
+		"continued":  `{ sh -c 'echo one; kill -KILL $$' || true; echo two; } >continued`,
+		"exit":       `bash -c 'exec >exit; echo one; sh -c "echo two; kill -KILL \$\$"; exit 0'`,
+		"pipe":       `bash -c 'exec >pipe; echo one; echo two; kill -PIPE $$' | true`,
+	} {
+		f.runJob(script)
+		require.Equal(f, "one\ntwo\n", f.getStoredText(name), name)
+	}
+}
+
+// No mount can make a shell report the error of its own close; journal/decisions/mount.md has the proof.
+func testUnseenFailureFailsLaterOpens(f fixture) {
+	f.expectLoss()
 	// With noclobber, the shell opens with O_EXCL, so the commit fails after another client has created the key.
-	command := exec.CommandContext(t.Context(), "bash", "-Cec", `{ /bin/echo second; echo >&2; read -r; } >"$0"`, f.getPath("a"))
+	command := exec.CommandContext(f.Context(), "bash", "-Cec", `{ /bin/echo second; echo >&2; read -r; } >"$0"`, f.getPath("a"))
 	input, err := command.StdinPipe()
-	require.NoError(t, err)
+	require.NoError(f, err)
 	progress, err := command.StderrPipe()
-	require.NoError(t, err)
-	require.NoError(t, command.Start())
+	require.NoError(f, err)
+	require.NoError(f, command.Start())
 	_, err = progress.Read(make([]byte, 1))
-	require.NoError(t, err)
+	require.NoError(f, err)
 	f.putText("a", "first")
 	_, err = input.Write([]byte("\n"))
-	require.NoError(t, err)
-	err = command.Wait()
-	require.Equal(t, "first", f.getStoredText("a"))
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		assert.Error(t, err, "the shell exits with 0 although its output is not stored")
-	})
+	require.NoError(f, err)
+	require.NoError(f, command.Wait())
+	require.Equal(f, "first", f.getStoredText("a"))
+
+	for _, flags := range []int{os.O_RDONLY, os.O_WRONLY | os.O_APPEND} {
+		_, err = os.OpenFile(f.getPath("a"), flags, 0)
+		require.ErrorIs(f, err, syscall.EIO)
+	}
+	require.ErrorIs(f, os.Rename(f.getPath("a"), f.getPath("b")), syscall.EIO)
+	require.Equal(f, "third\n", f.runScript("echo third >a; cat a"))
+}
+
+func testSentDescriptorIsHolder(f fixture) {
+	f.putText("a", "old")
+	f.runScript(`python3 -c '
+import os, socket
+sender, receiver = socket.socketpair()
+if os.fork() == 0:
+    descriptor = socket.recv_fds(receiver, 1, 1)[1][0]
+    receiver.send(b"r")
+    receiver.recv(1)
+    os.write(descriptor, b"two")
+    os.kill(os.getpid(), 9)
+with open("a", "w") as output:
+    output.write("one")
+    socket.send_fds(sender, [b"d"], [output.fileno()])
+    sender.recv(1)
+sender.send(b"c")
+os.wait()'`)
+	require.Equal(f, "old", f.getStoredText("a"))
+}
+
+// The descriptors of two opens with the same flags look the same in /proc.
+func testReleasePublishesAfterUndecidedClose(f fixture) {
+	f.putText("a", "")
+	require.Equal(f, "1\n1\n2\n", f.runScript(`exec 3>>a; for line in 1 2; do echo $line >>a; cat a; done`))
 }

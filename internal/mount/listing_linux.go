@@ -1,13 +1,12 @@
 package mount
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fs"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -17,54 +16,127 @@ import (
 // maxEntryCount bounds the memory of one listing.
 const maxEntryCount = 1_000_000
 
-func (d *directory) Readdir(context.Context) (fs.DirStream, syscall.Errno) {
-	entries, err := d.listEntries()
-	return fs.NewListDirStream(entries), d.system.reportError("list", d.prefix, err)
+var errTooManyEntries = refusal{syscall.EOVERFLOW, fmt.Sprintf("the directory has more than %d entries; use coset ls or coset mv -r", maxEntryCount)}
+
+// listing is an open directory.
+type listing struct {
+	mutex sync.Mutex
+	// entries is nil until a listing has succeeded.
+	entries []fuse.DirEntry
+	// hiddenKey, unless empty, is one of the keys or prefixes that entries cannot show.
+	hiddenKey string
 }
 
-func (d *directory) listEntries() ([]fuse.DirEntry, error) {
-	entries := append(d.listLocalEntries(), fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR}, fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR})
-	addEntry := func(key string, mode uint32) {
-		name := strings.TrimSuffix(strings.TrimPrefix(key, d.prefix), "/")
-		if name != "" && name != "." && name != ".." && len(name) <= unix.NAME_MAX && !strings.ContainsAny(name, "/\x00") {
-			entries = append(entries, fuse.DirEntry{Name: strings.Clone(name), Mode: mode})
-		} else if key != d.prefix {
-			d.system.Logger.Warn("a key is hidden, because it is not a valid path", "key", key)
+func (s *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.Fh = s.addHandle(&listing{})
+	return fuse.OK
+}
+
+func (s *fileSystem) ReleaseDir(in *fuse.ReleaseIn) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.handles, in.Fh)
+}
+
+// ReadDir lists the directory again at the offset 0, as after rewinddir. An incomplete listing has an error in place of its end.
+func (s *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	l := getHandle[*listing](s, in.Fh)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if in.Offset == 0 || l.entries == nil {
+		prefix := s.waitForPrefix(s.getInode(in.NodeId).directory)
+		if err := s.loadListing(l, prefix); err != nil {
+			l.entries = nil
+			return s.reportError("list", prefix, err)
 		}
 	}
-	options := coset.ListOptions{Prefix: d.prefix, Delimiter: "/"}
-	for isTruncated := true; isTruncated; {
-		page, err := d.system.Client.List(d.system.ctx, d.system.Bucket, options)
+	remaining := l.entries[min(in.Offset, uint64(len(l.entries))):]
+	if len(remaining) == 0 && l.hiddenKey != "" {
+		return s.reportError("list", l.hiddenKey, refusal{syscall.EIO, "the key is not a valid path, or a file has its name; rename it with coset mv"})
+	}
+	for _, entry := range remaining {
+		if !out.AddDirEntry(entry) {
+			break
+		}
+	}
+	return fuse.OK
+}
+
+// visitPages calls visit for each page of the entries of a directory.
+func (s *fileSystem) visitPages(prefix string, visit func(coset.ListPage)) error {
+	options := coset.ListOptions{Prefix: prefix, Delimiter: "/"}
+	for entryCount := 0; entryCount <= maxEntryCount; {
+		page, err := s.Client.List(s.ctx, s.Bucket, options)
 		if err != nil {
-			return nil, err
+			return err
 		}
-		for _, object := range page.Objects {
-			addEntry(object.Key, fuse.S_IFREG)
+		visit(page)
+		if !page.Truncated {
+			return nil
 		}
-		for _, prefix := range page.Prefixes {
-			addEntry(prefix, fuse.S_IFDIR)
-		}
-		if len(entries) > maxEntryCount+2 {
-			return nil, refusal{syscall.EOVERFLOW, fmt.Sprintf("the directory has more than %d entries; use coset ls", maxEntryCount)}
-		}
-		isTruncated, options.StartAfter = page.Truncated, page.NextStartAfter
+		entryCount += len(page.Objects) + len(page.Prefixes)
+		options.StartAfter = page.NextStartAfter
 	}
+	return errTooManyEntries
+}
+
+func (s *fileSystem) loadListing(l *listing, prefix string) error {
+	l.entries = nil
+	l.hiddenKey = ""
+	// A draft that is published meanwhile is then in the catalog's listing.
+	for _, key := range s.listDrafts(prefix) {
+		name, _, isNested := strings.Cut(key[len(prefix):], "/")
+		if isNested {
+			name += "/"
+		}
+		s.addEntry(l, prefix, prefix+name)
+	}
+	exists := s.isKeptLocally(prefix)
+	err := s.visitPages(prefix, func(page coset.ListPage) {
+		exists = exists || len(page.Objects)+len(page.Prefixes) > 0
+		for _, object := range page.Objects {
+			if object.Key != prefix || object.Size > 0 {
+				s.addEntry(l, prefix, object.Key)
+			}
+		}
+		for _, child := range page.Prefixes {
+			s.addEntry(l, prefix, child)
+		}
+	})
+	if err != nil {
+		return err
+	} else if !exists && !s.isKeptLocally(prefix) {
+		return errRemoved
+	}
+	l.entries = append(l.entries, fuse.DirEntry{Name: ".", Mode: fuse.S_IFDIR}, fuse.DirEntry{Name: "..", Mode: fuse.S_IFDIR})
 	// A file precedes the prefix of the same name, so the file remains.
-	slices.SortStableFunc(entries, func(a, b fuse.DirEntry) int { return strings.Compare(a.Name, b.Name) })
-	return slices.CompactFunc(entries, func(a, b fuse.DirEntry) bool {
+	slices.SortStableFunc(l.entries, func(a, b fuse.DirEntry) int { return strings.Compare(a.Name, b.Name) })
+	l.entries = slices.CompactFunc(l.entries, func(a, b fuse.DirEntry) bool {
 		if a.Name == b.Name && a.Mode != b.Mode {
-			d.system.Logger.Warn("a directory is hidden by a file of the same name", "key", d.prefix+a.Name)
+			l.hiddenKey = prefix + a.Name + "/"
 		}
 		return a.Name == b.Name
-	}), nil
+	})
+	return nil
 }
 
-// listLocalEntries returns the files that are being written, which the catalog may not have yet.
-func (d *directory) listLocalEntries() (entries []fuse.DirEntry) {
-	for name := range d.Children() {
-		if d.isUploading(name) {
-			entries = append(entries, fuse.DirEntry{Name: name, Mode: fuse.S_IFREG})
-		}
+// addEntry takes the key of a file, or the prefix of a directory.
+func (s *fileSystem) addEntry(l *listing, prefix, key string) {
+	name, isDirectory := strings.CutSuffix(key[len(prefix):], "/")
+	if name == "" || name == "." || name == ".." || len(name) > unix.NAME_MAX || strings.Contains(name, "\x00") {
+		l.hiddenKey = key
+		return
 	}
-	return entries
+	entry := fuse.DirEntry{Name: strings.Clone(name), Mode: fuse.S_IFREG, Ino: hashKey(key)}
+	if isDirectory {
+		entry.Mode = fuse.S_IFDIR
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if f := s.files[key]; f != nil {
+		entry.Ino = f.number
+	} else if node := s.directories[key]; node != nil {
+		entry.Ino = node.directory.number
+	}
+	l.entries = append(l.entries, entry)
 }

@@ -24,9 +24,13 @@ const bucket = "mounted"
 
 type fixture struct {
 	*testing.T
+	cluster *clustertest.Cluster
 	// other is not the client of the mount.
 	other     *coset.Client
+	bucket    string
 	directory string
+	// isLossExpected means that the mount must end with an error.
+	isLossExpected *bool
 }
 
 func openClient(t *testing.T, lab *clustertest.Lab) *coset.Client {
@@ -37,33 +41,45 @@ func openClient(t *testing.T, lab *clustertest.Lab) *coset.Client {
 }
 
 // startMount mounts the prefix with the test's name until the test ends.
-func startMount(t *testing.T, lab *clustertest.Lab) fixture {
-	f := fixture{T: t, other: openClient(t, lab), directory: t.TempDir()}
+func startMount(t *testing.T, cluster *clustertest.Cluster) fixture {
+	return fixture{T: t, cluster: cluster, other: openClient(t, cluster.Administrator)}.addMount(cluster.Administrator, bucket)
+}
+
+// addMount mounts the same prefix of the bucket name on another directory.
+func (f fixture) addMount(lab *clustertest.Lab, name string) fixture {
+	f.bucket, f.directory, f.isLossExpected = name, f.TempDir(), new(bool)
 	mounted, result := make(chan struct{}), make(chan error, 1)
 	options := Options{
-		Client: openClient(t, lab), Bucket: bucket, Prefix: f.getKey(""), Directory: f.directory,
-		Logger: slog.New(slog.DiscardHandler), OnMounted: func() { close(mounted) },
+		Client: openClient(f.T, lab), Bucket: name, Prefix: f.getKey(""), Directory: f.directory,
+		Logger: slog.New(slog.NewTextHandler(f.Output(), nil)), OnMounted: func() { close(mounted) },
 	}
-	go func() { result <- Serve(t.Context(), options) }()
+	go func() { result <- Serve(f.Context(), options) }()
 	select {
 	case <-mounted:
 	case err := <-result:
-		require.NoError(t, err)
+		require.NoError(f, err)
 	}
-	t.Cleanup(func() {
-		require.NoError(t, <-result)
+	f.Cleanup(func() {
+		if *f.isLossExpected {
+			require.ErrorContains(f, <-result, "not stored")
+		} else {
+			require.NoError(f, <-result)
+		}
 		entries, err := os.ReadDir(f.directory)
-		require.NoError(t, err)
-		require.Empty(t, entries)
+		require.NoError(f, err)
+		require.Empty(f, entries)
 	})
 	return f
 }
+
+func (f fixture) addSecondMount() fixture { return f.addMount(f.cluster.Administrator, f.bucket) }
+func (f fixture) expectLoss()             { *f.isLossExpected = true }
 
 func (f fixture) getKey(name string) string  { return f.Name() + "/" + name }
 func (f fixture) getPath(name string) string { return filepath.Join(f.directory, name) }
 
 func (f fixture) putText(name, text string) {
-	_, err := f.other.Put(f.Context(), bucket, f.getKey(name), strings.NewReader(text), coset.PutOptions{})
+	_, err := f.other.Put(f.Context(), f.bucket, f.getKey(name), strings.NewReader(text), coset.PutOptions{})
 	require.NoError(f, err)
 }
 
@@ -74,7 +90,7 @@ func (f fixture) readAll(input io.Reader) string {
 }
 
 func (f fixture) getStoredText(name string) string {
-	stored, err := f.other.Get(f.Context(), bucket, f.getKey(name))
+	stored, err := f.other.Get(f.Context(), f.bucket, f.getKey(name))
 	require.NoError(f, err)
 	defer stored.Close()
 	return f.readAll(stored)
@@ -99,32 +115,54 @@ func (f fixture) runScript(script string) string {
 	return string(output)
 }
 
-func startLab(t *testing.T) *clustertest.Lab {
+func startCluster(t *testing.T) *clustertest.Cluster {
 	mounttest.SkipWithoutFUSE(t)
-	lab := clustertest.Start(t, clustertest.Options{}).Administrator
-	require.NoError(t, openClient(t, lab).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
-	return lab
+	cluster := clustertest.Start(t, clustertest.Options{})
+	require.NoError(t, openClient(t, cluster.Administrator).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
+	return cluster
 }
 
 func TestMount(t *testing.T) {
-	lab := startLab(t)
+	cluster := startCluster(t)
 	for name, test := range map[string]func(fixture){
-		"open file keeps its version":      testOpenFileKeepsVersion,
-		"close and fsync commit":           testCloseAndFsyncCommit,
-		"failed write keeps the old file":  testFailedWriteKeepsOldFile,
-		"close reports a refused commit":   testCloseReportsRefusedCommit,
-		"stale descriptor changes no key":  testStaleDescriptorChangesNoKey,
-		"descriptor follows its rename":    testDescriptorFollowsRename,
-		"append beside a reader":           testAppendBesideReader,
-		"killed writer stores nothing":     testKilledWriterStoresNothing,
-		"exec commits a closed descriptor": testExecCommitsClosedDescriptor,
-		"redirection commits once":         testRedirectionCommitsOnce,
-		"shared descriptor commits once":   testSharedDescriptorCommitsOnce,
-		"killed job stores nothing":        testKilledJobStoresNothing,
-		"last close reports the failure":   testLastCloseReportsFailure,
-		"programs copy, rename and delete": testProgramsCopyRenameAndDelete,
+		"open file keeps its version":            testOpenFileKeepsVersion,
+		"close and fsync commit":                 testCloseAndFsyncCommit,
+		"failed write keeps the old file":        testFailedWriteKeepsOldFile,
+		"close reports a refused commit":         testCloseReportsRefusedCommit,
+		"stale descriptor changes no key":        testStaleDescriptorChangesNoKey,
+		"descriptor follows its rename":          testDescriptorFollowsRename,
+		"append beside a reader":                 testAppendBesideReader,
+		"killed writer stores nothing":           testKilledWriterStoresNothing,
+		"exec commits a closed descriptor":       testExecCommitsClosedDescriptor,
+		"redirection commits once":               testRedirectionCommitsOnce,
+		"shared descriptor commits once":         testSharedDescriptorCommitsOnce,
+		"killed job stores nothing":              testKilledJobStoresNothing,
+		"last close reports the failure":         testLastCloseReportsFailure,
+		"programs copy, rename and delete":       testProgramsCopyRenameAndDelete,
+		"second open keeps the draft":            testSecondOpenPublishesNoFragment,
+		"successful job keeps its file":          testSuccessfulJobKeepsFile,
+		"unseen failure fails later opens":       testUnseenFailureFailsLaterOpens,
+		"sent descriptor is a holder":            testSentDescriptorIsHolder,
+		"release publishes after hidden holders": testReleasePublishesAfterUndecidedClose,
+		"synchronous write commits":              testSynchronousWriteCommits,
+		"small file is written at any offset":    testSmallFileIsWrittenAtAnyOffset,
+		"draft follows rename and deletion":      testDraftFollowsRenameAndDeletion,
+		"known refusals come early":              testKnownRefusalsComeEarly,
+		"append changes nothing else":            testAppendChangesNothingElse,
+		"concurrent appends are kept":            testConcurrentAppendsAreKept,
+		"append refuses a withdrawn version":     testAppendRefusesWithdrawnVersion,
+		"open after an overwrite":                testOpenAfterOverwriteReadsWholeVersion,
+		"overwrite beside readers":               testOverwriteBesideReaders,
+		"flock covers all versions":              testFlockCoversAllVersions,
+		"file times":                             testFileTimes,
+		"directory rename":                       testDirectoryRename,
+		"directory existence":                    testDirectoryExistence,
+		"directory times":                        testDirectoryTimes,
+		"listing is true or fails":               testListingIsTrueOrFails,
+		"prefix grant":                           testPrefixGrant,
+		"random programs":                        testRandomPrograms,
 	} {
-		t.Run(name, func(t *testing.T) { test(startMount(t, lab)) })
+		t.Run(name, func(t *testing.T) { test(startMount(t, cluster)) })
 	}
 }
 
@@ -139,7 +177,7 @@ func testOpenFileKeepsVersion(f fixture) {
 		}
 		files = append(files, f.openFile("a", os.O_RDONLY))
 	}
-	require.NoError(f, f.other.Delete(f.Context(), bucket, f.getKey("a")))
+	require.NoError(f, f.other.Delete(f.Context(), f.bucket, f.getKey("a")))
 	require.NoFileExists(f, f.getPath("a"))
 	for index, opened := range files {
 		info, err := opened.Stat()
@@ -158,11 +196,11 @@ func testCloseAndFsyncCommit(f fixture) {
 	require.ErrorIs(f, err, syscall.EBUSY)
 	require.NoError(f, opened.Sync())
 	require.Equal(f, "one", f.getStoredText("a"))
-	_, err = f.other.PutTags(f.Context(), bucket, f.getKey("a"), coset.VersionID{}, coset.Tags{"patient": "17"})
+	_, err = f.other.PutTags(f.Context(), f.bucket, f.getKey("a"), coset.VersionID{}, coset.Tags{"patient": "17"})
 	require.NoError(f, err)
 	f.writeText(opened, "two")
 	require.NoError(f, opened.Close())
-	tags, _, err := f.other.GetTags(f.Context(), bucket, f.getKey("a"), coset.VersionID{})
+	tags, _, err := f.other.GetTags(f.Context(), f.bucket, f.getKey("a"), coset.VersionID{})
 	require.NoError(f, err)
 	require.Equal(f, coset.Tags{"patient": "17"}, tags, "an append keeps the tags")
 	require.Equal(f, "onetwo", f.getStoredText("a"))
@@ -178,7 +216,7 @@ func testCloseAndFsyncCommit(f fixture) {
 func testFailedWriteKeepsOldFile(f fixture) {
 	f.putText("a", "old")
 	opened := f.openFile("a", os.O_WRONLY|os.O_TRUNC)
-	f.writeText(opened, "new contents")
+	f.writeText(opened, strings.Repeat("n", maxBufferBytes+1))
 	_, err := opened.WriteAt([]byte("x"), 1)
 	require.ErrorIs(f, err, syscall.ENOTSUP)
 	require.ErrorIs(f, opened.Close(), syscall.ENOTSUP)
@@ -186,6 +224,7 @@ func testFailedWriteKeepsOldFile(f fixture) {
 }
 
 func testCloseReportsRefusedCommit(f fixture) {
+	f.expectLoss()
 	opened := f.openFile("a", os.O_WRONLY|os.O_CREATE|os.O_EXCL)
 	f.writeText(opened, "second")
 	f.putText("a", "first")
@@ -224,6 +263,8 @@ func testStaleDescriptorChangesNoKey(f fixture) {
 	f.putText("a", "old")
 	opened := f.openFile("a", os.O_WRONLY)
 	f.putText("a", "from another client")
+	require.ErrorIs(f, opened.Truncate(int64(len("old"))), syscall.ESTALE)
+	require.ErrorIs(f, os.WriteFile(fmt.Sprintf("/proc/self/fd/%d", opened.Fd()), []byte("stale"), 0o644), syscall.ESTALE)
 	require.ErrorIs(f, errors.Join(opened.Truncate(0), opened.Close()), syscall.ESTALE)
 	require.Equal(f, "from another client", f.getStoredText("a"))
 }
@@ -316,13 +357,13 @@ func testRedirectionCommitsOnce(f fixture) {
 	f.runScript("{ echo one; /bin/true; echo two; } > a; echo one > b; /bin/echo two >> b")
 	require.Equal(f, "one\ntwo\n", f.getStoredText("a"))
 	require.Equal(f, "one\ntwo\n", f.getStoredText("b"))
-	info, err := f.other.Stat(f.Context(), bucket, f.getKey("a"))
+	info, err := f.other.Stat(f.Context(), f.bucket, f.getKey("a"))
 	require.NoError(f, err)
 	require.False(f, info.HasPredecessor)
 }
 
 func testProgramsCopyRenameAndDelete(f fixture) {
-	for _, name := range []string{"run/lane/é b", "run/a", "run/a/hidden", "../outside"} {
+	for _, name := range []string{"run/lane/é b", "run/a"} {
 		f.putText(name, name)
 	}
 	require.Equal(f, "run\n", f.runScript("ls"))

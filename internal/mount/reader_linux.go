@@ -1,14 +1,9 @@
 package mount
 
 import (
-	"context"
 	"io"
 	"sync"
-	"syscall"
 	"time"
-
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/tinmoor/coset"
 )
@@ -18,7 +13,7 @@ const streamIdleTimeout = 2 * time.Second
 
 // reader is a file that is open for reading.
 type reader struct {
-	file    *file
+	inode   *inode
 	version *coset.PinnedVersion
 
 	mutex sync.Mutex
@@ -28,26 +23,85 @@ type reader struct {
 	idleTimer *time.Timer
 }
 
-var _ interface {
-	fs.FileReader
-	fs.FileFsyncer
-	fs.FileReleaser
-} = (*reader)(nil)
+// openReader returns errRetry unless node is the inode of the current version, or of the one that the same system call has found.
+func (s *fileSystem) openReader(node *inode, threadID uint32) (*reader, error) {
+	state := s.getState(node)
+	if state.isWriter && !state.isUnlinked {
+		node.file.lockWhenClosed()
+		node.file.mutex.Unlock()
+		if state = s.getState(node); state.hasDraft {
+			return nil, errUploading
+		}
+	}
+	if opened := s.addReader(node, nil); opened != nil {
+		return opened, nil
+	}
+	pinned, err := s.pinKey(state.key)
+	if err != nil {
+		return nil, err
+	}
+	if opened := s.addReader(node, pinned); opened != nil {
+		return opened, nil
+	}
+	s.reserveVersion(threadID, pinned)
+	return nil, errRetry
+}
 
-func (r *reader) Read(_ context.Context, destination []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
+// pinKey refuses a withdrawn version also to an administrator, because no listing shows it.
+func (s *fileSystem) pinKey(key string) (*coset.PinnedVersion, error) {
+	pinned, err := s.Client.PinVersion(s.ctx, s.Bucket, key, coset.PinOptions{})
+	if err == nil && pinned.GetInfo().Lock.IsWithdrawn {
+		_ = pinned.Close()
+		return nil, coset.ErrNotFound
+	}
+	return pinned, err
+}
+
+// addReader returns nil unless node has a pinned version, or can take pinned, which may be nil.
+func (s *fileSystem) addReader(node *inode, pinned *coset.PinnedVersion) *reader {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return node.addReader(pinned)
+}
+
+// addReader is that of fileSystem, whose mutex the caller holds.
+func (n *inode) addReader(pinned *coset.PinnedVersion) *reader {
+	switch {
+	case n.isWriter, pinned == nil && n.pinned == nil, pinned != nil && pinned.GetInfo().Version != n.info.Version:
+		return nil
+	case n.pinned == nil:
+		n.pinned = pinned
+	case pinned != nil:
+		_ = pinned.Close()
+	}
+	n.readerCount++
+	return &reader{inode: n, version: n.pinned}
+}
+
+// removeReader undoes addReader. The caller holds the mutex of fileSystem.
+func (n *inode) removeReader() {
+	n.readerCount--
+	if n.readerCount == 0 {
+		_ = n.pinned.Close()
+		n.pinned = nil
+	}
+}
+
+func (r *reader) getFile() *file { return r.inode.file }
+
+func (r *reader) readAt(destination []byte, offset int64) ([]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	info := r.version.GetInfo()
-	destination = destination[:max(0, min(int64(len(destination)), info.Size-offset))]
-	if err := r.readRange(destination, offset); err != nil {
+	destination = destination[:max(0, min(int64(len(destination)), r.version.GetInfo().Size-offset))]
+	err := r.readRange(destination, offset)
+	if err != nil {
 		r.closeStream()
-		return nil, r.file.system.reportError("read", info.Key, err)
 	}
-	return fuse.ReadResultData(destination), 0
+	return destination, err
 }
 
 func (r *reader) readRange(destination []byte, offset int64) (err error) {
-	system := r.file.system
+	system := r.getFile().system
 	if len(destination) == 0 {
 		// The end of the file is reported only once its size is authenticated.
 		_, err = r.version.ReadMetadata(system.ctx)
@@ -81,7 +135,7 @@ func (r *reader) closeStream() {
 		r.idleTimer.Stop()
 		_ = r.stream.Close()
 		r.stream = nil
-		<-r.file.system.streamSlots
+		<-r.getFile().system.streamSlots
 	}
 }
 
@@ -91,11 +145,10 @@ func (r *reader) lockAndCloseStream() {
 	r.closeStream()
 }
 
-// Fsync succeeds, because a reader's version is acknowledged.
-func (r *reader) Fsync(context.Context, uint32) syscall.Errno { return 0 }
-
-func (r *reader) Release(context.Context) syscall.Errno {
+func (r *reader) release() {
 	r.lockAndCloseStream()
-	r.file.removeReader()
-	return 0
+	system := r.getFile().system
+	system.mutex.Lock()
+	defer system.mutex.Unlock()
+	r.inode.removeReader()
 }

@@ -1,220 +1,353 @@
 package mount
 
 import (
-	"context"
 	"errors"
-	"fmt"
-	"io"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
-
-	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/mount/holders"
 )
 
-// writer is a file that is open for writing. It streams to one Put, which close or fsync commits.
-// A later write starts another Put, which first copies the committed version.
+const (
+	// execTimeout is how long the opener's close waits for a child that has the descriptor only until its execve. If another thread has
+	// just forked, the close then still returns the result of the commit.
+	execTimeout = 250 * time.Millisecond
+	// distinctFlags are the flags of an open that /proc shows for each of its descriptors.
+	distinctFlags = syscall.O_ACCMODE | syscall.O_APPEND | syscall.O_SYNC
+)
+
+// writer is one open of a file for writing. The mutex of the file guards it.
 type writer struct {
-	file *file
+	inode *inode
+	flags uint32
+	job   *holders.Job
+	// closeCount counts the closes that have arrived and have not got the mutex.
+	closeCount atomic.Int32
 
-	mutex sync.Mutex
-	// version is what the writer has opened or last committed. An upload that starts after the open replaces no other version.
-	version coset.VersionID
-	size    int64
-	// upload is nil while every written byte is acknowledged, and after a failure.
-	upload *upload
+	// hasWritten applies to the present draft.
+	hasWritten bool
+	// mayBeClosed means that a close has followed the last write, and was not found to leave a descriptor of this open.
+	mayBeClosed bool
 	// err is the first failure. Every later write, fsync and close returns it.
-	err     error
-	holders holders
+	err error
 }
 
-// upload is a running Put. info and err are set before done is closed.
-type upload struct {
-	pipe *io.PipeWriter
-	done chan struct{}
-	info coset.ObjectInfo
-	err  error
-}
+func (w *writer) getFile() *file { return w.inode.file }
 
-func (u *upload) hasFailed() bool {
-	select {
-	case <-u.done:
-		return u.err != nil
-	default:
-		return false
+// openWriter returns errRetry unless node is, or can become, the inode of the writers. isRetry means that the thread has reserved node.
+func (s *fileSystem) openWriter(node *inode, threadID, flags uint32, isRetry bool) (*writer, error) {
+	state := s.getState(node)
+	if err := s.Client.CheckWriteGrant(s.ctx, s.Bucket, state.key); err != nil {
+		return nil, err
 	}
+	f := s.lockFile(state.key)
+	defer s.unlockFile(f)
+	if !s.claimInode(f, node, threadID) {
+		return nil, errRetry
+	}
+	switch {
+	case f.draft != nil:
+	case !state.isWriter && len(f.writers) == 0:
+		// The lookup of this open has found the version.
+		f.base = &state.info
+	default:
+		stored, err := s.statKey(f.key)
+		if err != nil {
+			return nil, err
+		}
+		// An open of /proc/PID/fd/N must not overwrite another client's change. Only an open by name makes a lookup when it is repeated.
+		if !isRetry && len(f.writers) > 0 && !isSameWrite(stored, f.base) {
+			s.mutex.Lock()
+			s.reserveInode(threadID, &reservation{inode: node})
+			s.mutex.Unlock()
+			return nil, errRetry
+		}
+		f.base = stored
+	}
+	return f.addWriter(node, threadID, flags)
 }
 
-var _ interface {
-	fs.FileReader
-	fs.FileWriter
-	fs.FileFlusher
-	fs.FileFsyncer
-	fs.FileReleaser
-} = (*writer)(nil)
+// claimInode reports whether node is the inode of the writers of f. Otherwise it reserves that one.
+func (s *fileSystem) claimInode(f *file, node *inode, threadID uint32) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if f.writerInode == nil && node.file == f && node.readerCount == 0 {
+		node.isWriter = true
+		f.writerInode = node
+		if f.versionInode == node {
+			f.versionInode = nil
+		}
+	}
+	if f.writerInode != node {
+		s.reserveInode(threadID, &reservation{inode: f.getWriterInode()})
+	}
+	return f.writerInode == node
+}
 
-// startUpload starts a version that begins with the size bytes of the current one.
-func (w *writer) startUpload(conditions coset.Conditions) error {
-	f := w.file
+// getWriterInode requires that the caller holds the mutex of fileSystem, and adds a reference to the result.
+func (f *file) getWriterInode() *inode {
+	if f.writerInode == nil {
+		f.writerInode = f.system.addInode(&inode{file: f, isWriter: true})
+	}
+	return f.writerInode
+}
+
+// addWriter completes an open, once base is set. The caller holds mutex.
+func (f *file) addWriter(node *inode, threadID, flags uint32) (*writer, error) {
+	isTruncation := flags&syscall.O_TRUNC != 0
+	switch {
+	case f.draft != nil && isTruncation && f.getSize() > 0:
+		return nil, errUploading
+	case f.base != nil && f.system.isWriteOnce:
+		return nil, errWriteOnce
+	case f.base != nil && f.draft == nil && !isTruncation:
+		if err := f.system.checkUpToDate(*f.base); err != nil {
+			return nil, err
+		}
+	}
+	w := &writer{inode: node, flags: flags, job: holders.NewJob(holders.Identity{Device: f.system.device.Load(), InodeNumber: f.number}, threadID)}
+	if f.draft == nil && (isTruncation || f.base == nil) {
+		// Without O_TRUNC, the caller does not intend to replace what another client stores meanwhile.
+		isExclusive := flags&syscall.O_EXCL != 0
+		f.startDraft(&draft{isConditional: isExclusive || !isTruncation, isContinued: !isTruncation, isAppendOnly: !isExclusive && flags&syscall.O_APPEND != 0})
+		w.joinDraft()
+	} else if isTruncation {
+		w.joinDraft()
+	}
+	f.writers = append(f.writers, w)
+	f.showChanges()
+	return w, nil
+}
+
+func (w *writer) joinDraft() {
+	d := w.getFile().draft
+	if !slices.Contains(d.authors, w) {
+		d.authors = append(d.authors, w)
+	}
+	w.mayBeClosed = false
+}
+
+// changeDraft calls change with a draft, and ends that if change fails, because the file would have a gap.
+func (w *writer) changeDraft(threadID uint32, change func() error) error {
+	f := w.getFile()
+	if f.draft == nil {
+		if w.err = f.checkContinuation(); w.err != nil {
+			return w.err
+		}
+		f.startDraft(&draft{isConditional: true, isContinued: true, isAppendOnly: true})
+	}
+	w.joinDraft()
+	w.job.RecordWrite(threadID)
+	err := change()
+	if err == nil {
+		w.hasWritten = true
+		f.showChanges()
+		return nil
+	}
+	if f.draft.hasCompleteOpen && !f.isUnlinked {
+		f.recordLoss(err)
+	}
+	f.endDraft(err)
+	return err
+}
+
+// checkContinuation refuses early what the commit of a draft that continues the base would refuse.
+func (f *file) checkContinuation() error {
+	s := f.system
+	switch {
+	case f.isUnlinked:
+		return errReplaced
+	case f.base == nil:
+		return nil
+	case s.isWriteOnce:
+		return errWriteOnce
+	case !s.Client.CanRead(s.Bucket):
+		// A prefix grant may still allow the read.
+		pinned, err := s.pinKey(f.key)
+		if err != nil {
+			return err
+		}
+		_ = pinned.Close()
+	}
+	return s.checkUpToDate(*f.base)
+}
+
+// writeAt takes the flags of the write, which may differ from those of the open.
+func (w *writer) writeAt(data []byte, offset int64, threadID, flags uint32) error {
+	f := w.getFile()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.hasUpload {
+	if w.err != nil {
+		return w.err
+	}
+	isAppend := flags&syscall.O_APPEND != 0
+	if !isAppend && !w.hasWritten && f.draft != nil && offset < f.getSize() && f.draft.writtenBytes > 0 {
+		// The write would mix the outputs of two programs. The other one keeps its draft.
+		w.err = errUploading
+		_ = w.leaveDraft()
 		return errUploading
 	}
-	conditions.IfMatch = f.resolveRenames(conditions.IfMatch)
-	f.hasUpload, f.info.Size, f.info.ModifiedAt = true, w.size, time.Now()
-	input, pipe := io.Pipe()
-	started, key, isAppend := &upload{pipe: pipe, done: make(chan struct{})}, f.info.Key, w.size > 0
-	w.upload = started
-	go func() {
-		defer close(started.done)
-		started.info, started.err = f.system.putObject(key, input, isAppend, conditions)
-		// An append reads the version IfMatch, which another client can replace or delete at any step.
-		if isAppend && errors.Is(started.err, coset.ErrNotFound) {
-			started.err = fmt.Errorf("%w: %w", errReplaced, started.err)
+	err := w.changeDraft(threadID, func() error {
+		if isAppend {
+			// The kernel's offset is the size that it has last seen.
+			return f.writeDraft(data, f.getSize())
 		}
-		input.CloseWithError(started.err)
-	}()
-	return nil
+		f.draft.isAppendOnly = false
+		return f.writeDraft(data, offset)
+	})
+	// With direct I/O, the kernel sends no FSYNC for O_SYNC, which includes O_DSYNC.
+	if err == nil && flags&syscall.O_DSYNC != 0 {
+		return f.syncDraft()
+	}
+	return err
 }
 
-func (s *fileSystem) putObject(key string, input io.Reader, isAppend bool, conditions coset.Conditions) (coset.ObjectInfo, error) {
-	var tags coset.Tags
-	if isAppend {
-		previous, err := s.Client.Get(s.ctx, s.Bucket, key)
+func (w *writer) truncate(size int64, threadID uint32) error {
+	f := w.getFile()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if w.err != nil {
+		return w.err
+	}
+	if f.draft == nil {
+		stored, err := f.system.statKey(f.key)
 		if err != nil {
-			return coset.ObjectInfo{}, err
+			return err
+		} else if f.isUnlinked || !isSameWrite(stored, f.base) {
+			return errReplaced
+		} else if size == f.getSize() {
+			return nil
 		}
-		defer previous.Close()
-		if previous.GetInfo().Version != conditions.IfMatch {
-			return coset.ObjectInfo{}, errReplaced
-		}
-		if tags, _, err = s.Client.GetTags(s.ctx, s.Bucket, key, conditions.IfMatch); err != nil {
-			return coset.ObjectInfo{}, err
-		}
-		input = io.MultiReader(previous, input)
 	}
-	return s.Client.Put(s.ctx, s.Bucket, key, input, coset.PutOptions{Conditions: conditions, Tags: tags})
+	return w.changeDraft(threadID, func() error { return f.truncateDraft(size) })
 }
 
-// finishUpload commits the upload, or aborts it if cause is not nil, and returns the writer's first failure.
-func (w *writer) finishUpload(cause error) error {
-	if w.err == nil {
-		w.err = cause
+// readAt returns what the draft has in memory.
+func (w *writer) readAt(destination []byte, offset int64) ([]byte, error) {
+	f := w.getFile()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch {
+	case w.err != nil:
+		return nil, w.err
+	case offset >= f.getSize():
+		return nil, nil
+	case offset < f.getBaseSize() || f.draft.upload != nil:
+		return nil, refusal{syscall.ENOTSUP, "the stored part of a file that is open for writing cannot be read; open it with O_RDONLY"}
 	}
-	finished := w.upload
-	if finished == nil {
+	length := copy(destination, f.draft.buffer[offset-f.getBaseSize():])
+	return destination[:length], nil
+}
+
+func (w *writer) sync() error {
+	f := w.getFile()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if w.err != nil {
 		return w.err
 	}
-	finished.pipe.CloseWithError(cause)
-	<-finished.done
-	w.file.mutex.Lock()
-	defer w.file.mutex.Unlock()
-	w.upload, w.file.hasUpload = nil, false
-	if finished.err == nil {
-		w.version, w.file.info = finished.info.Version, finished.info
+	return f.syncDraft()
+}
+
+func (f *file) syncDraft() error {
+	d := f.draft
+	if d == nil || f.isUnlinked {
+		return nil
+	}
+	err := f.publishDraft()
+	if err != nil && d.hasCompleteOpen {
+		f.recordLoss(err)
+	}
+	return err
+}
+
+// flush is called at the close of every descriptor, also of the duplicates that a redirection or a fork makes.
+func (w *writer) flush(threadID uint32) error {
+	f := w.getFile()
+	w.closeCount.Add(1)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	w.closeCount.Add(-1)
+	d := f.draft
+	if d == nil || !slices.Contains(d.authors, w) {
+		w.job.RecordClose(threadID)
 		return w.err
 	}
-	// The inode's size belongs to no version.
-	w.file.isRetired = true
-	if w.err == nil {
-		w.err = finished.err
+	result := w.findHolders()
+	isOpener := w.job.RecordClose(threadID)
+	// With several opens, a descriptor that was found may belong to another one.
+	w.mayBeClosed = result == holders.Undecided || len(f.writers) > 1
+	if result == holders.NoHolder || w.job.IsOpenerKilled() {
+		// The RELEASE of another open may be on its way.
+		for _, other := range slices.Clone(d.authors) {
+			if other != w && other.mayBeClosed && other.findHolders() == holders.NoHolder {
+				_ = other.leaveDraft()
+			}
+		}
+		return w.leaveDraft()
+	}
+	if result == holders.HeldUntilExec && isOpener {
+		f.waitForDraft(execTimeout)
+	}
+	return d.err
+}
+
+func (w *writer) findHolders() holders.Result {
+	var otherFlags []uint32
+	for _, other := range w.getFile().writers {
+		if other.flags&distinctFlags != w.flags&distinctFlags {
+			otherFlags = append(otherFlags, other.flags&distinctFlags)
+		}
+	}
+	result := w.job.FindHolders(func(flags uint32) bool { return slices.Contains(otherFlags, flags&distinctFlags) })
+	if result == holders.NoHolder && w.closeCount.Load() > 0 {
+		// The close that is waiting decides. It may be that of an execve.
+		return holders.HeldUntilExec
+	}
+	return result
+}
+
+// leaveDraft follows the last close of an open. The last author to leave publishes the draft, unless only killed jobs have written it.
+func (w *writer) leaveDraft() error {
+	f := w.getFile()
+	d := f.draft
+	if d == nil || !slices.Contains(d.authors, w) {
+		return nil
+	}
+	d.authors = slices.DeleteFunc(d.authors, func(author *writer) bool { return author == w })
+	if w.job.IsKilled() {
+		w.err = errKilled
+		d.hasKilledOpen = true
+	} else if w.hasWritten {
+		d.hasCompleteOpen = true
+	}
+	w.hasWritten = false
+	switch {
+	case len(d.authors) > 0:
+	case d.hasKilledOpen && !d.hasCompleteOpen:
+		w.err = errKilled
+		f.endDraft(errKilled)
+	case f.isUnlinked:
+		f.endDraft(nil)
+	default:
+		// The loss is recorded under the mutex, so before any open of the file proceeds.
+		if err := f.publishDraft(); err != nil {
+			w.err = errors.Join(w.err, err)
+			f.recordLoss(err)
+		}
 	}
 	return w.err
 }
 
-func (w *writer) reportError(operation string, err error) syscall.Errno {
-	return w.file.system.reportError(operation, w.file.getInfo().Key, err)
-}
-
-func (w *writer) Write(ctx context.Context, data []byte, offset int64) (uint32, syscall.Errno) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.holders.recordWriter(getThreadID(ctx), w.file.system.getPath(w.file.getInfo().Key))
-	if err := w.appendData(data, offset); err != nil {
-		return 0, w.reportError("write", w.finishUpload(err))
-	}
-	return uint32(len(data)), 0
-}
-
-func (w *writer) appendData(data []byte, offset int64) error {
-	if w.err != nil {
-		return w.err
-	}
-	if offset != w.size {
-		return refusal{syscall.ENOTSUP, fmt.Sprintf("files are written in sequence, but offset %d is not the size %d", offset, w.size)}
-	}
-	if w.upload == nil {
-		if err := w.startUpload(coset.Conditions{IfMatch: w.version}); err != nil {
-			return err
-		}
-	}
-	if _, err := w.upload.pipe.Write(data); err != nil {
-		return err
-	}
-	w.size += int64(len(data))
-	w.file.mutex.Lock()
-	defer w.file.mutex.Unlock()
-	w.file.info.Size = w.size
-	return nil
-}
-
-func (w *writer) truncate(size int64) error {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	switch {
-	case w.err != nil || size == w.size:
-		return w.err
-	case size == 0 && w.upload == nil:
-		w.size = 0
-		w.err = w.startUpload(coset.Conditions{IfMatch: w.version})
-		return w.err
-	default:
-		return w.finishUpload(refusal{syscall.ENOTSUP, fmt.Sprintf("the size cannot change from %d to %d bytes", w.size, size)})
-	}
-}
-
-func (w *writer) Read(context.Context, []byte, int64) (fuse.ReadResult, syscall.Errno) {
-	return nil, w.reportError("read", refusal{syscall.ENOTSUP, "a file that is open for writing cannot be read; open it with O_RDONLY"})
-}
-
-// Flush is called at the close of every descriptor, also of the duplicates that a redirection or a fork makes.
-// It commits unless a process still has one, whose close then does. It aborts if a tracked holder or the last one was killed.
-func (w *writer) Flush(ctx context.Context) syscall.Errno {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	system, key, closerID := w.file.system, w.file.getInfo().Key, getProcessID(getThreadID(ctx))
-	defer w.holders.recordClose(closerID, system.getPath(key))
-	if w.upload == nil {
-		return w.reportError("close", w.err)
-	}
-	// With several writers, a descriptor in /proc may belong to another one.
-	isRetained := len(system.listWrittenFiles(key)) == 1 && w.holders.hasDescriptor(closerID, system.getPath(key))
-	// This check comes second, because a process that is killed in between loses its descriptors.
-	if w.holders.hasKilledProcess() || !isRetained && isKilled(closerID) {
-		return w.reportError("close", w.finishUpload(errKilled))
-	} else if isRetained && !w.upload.hasFailed() {
-		return 0
-	}
-	return w.reportError("close", w.finishUpload(nil))
-}
-
-func (w *writer) Fsync(context.Context, uint32) syscall.Errno {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.reportError("fsync", w.finishUpload(nil))
-}
-
-// Release finds an upload only if the kernel has held the last reference, as for a mapping. No program gets its result.
-func (w *writer) Release(context.Context) syscall.Errno {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	defer w.file.removeWriter(w)
-	if w.upload == nil {
-		return 0
-	}
-	return w.reportError("close", w.finishUpload(nil))
+// release publishes the draft if no close was found to be the last. No program gets the result.
+func (w *writer) release() {
+	f := w.getFile()
+	s := f.system
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	s.reportError("close", f.key, w.leaveDraft())
+	f.writers = slices.DeleteFunc(f.writers, func(other *writer) bool { return other == w })
+	f.showChanges()
 }

@@ -1,0 +1,213 @@
+package mount
+
+import (
+	"errors"
+	"iter"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tinmoor/coset"
+)
+
+// maxChangePageCount bounds the work of one stat. After more changes, each directory is listed again.
+const maxChangePageCount = 8
+
+// changeReader follows the bucket's change log, so that a stat of a directory needs no listing after the first.
+type changeReader struct {
+	// startCount counts the reads that have started.
+	startCount atomic.Uint64
+
+	mutex  sync.Mutex
+	cursor coset.Cursor
+	// lastRead is the startCount of the last read that has succeeded.
+	lastRead uint64
+}
+
+func getLater(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
+}
+
+// getTime returns the time of the latest change below the directory. Only the reply to a lookup, which no stat uses, can precede the listing.
+func (d *directory) getTime() time.Time {
+	if d.listedTime.IsZero() {
+		return time.Now()
+	}
+	return getLater(d.listedTime, d.changedAt)
+}
+
+func (d *directory) resetTime() {
+	d.listedTime = time.Time{}
+	d.resetCount++
+}
+
+// timeEstimate computes the time of a directory from the keys below it, which it takes in the order of a listing.
+type timeEstimate struct {
+	time time.Time
+	// setAt is when the time was last set, by a rename or by a program. Earlier commits then count only with their file time.
+	setAt time.Time
+}
+
+func (e *timeEstimate) addObject(prefix string, object coset.ObjectInfo) {
+	if object.Key == prefix && !object.FileTime.IsZero() {
+		e.setAt = object.ModifiedAt
+	}
+	if object.ModifiedAt.After(e.setAt) {
+		e.time = getLater(e.time, object.ModifiedAt)
+	} else {
+		e.time = getLater(e.time, object.GetFileTime())
+	}
+}
+
+// listAncestors yields the prefix of each directory that contains key, from the outermost one to key itself if that is a marker.
+func listAncestors(key string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for end := range len(key) + 1 {
+			if (end == 0 || key[end-1] == '/') && !yield(key[:end]) {
+				return
+			}
+		}
+	}
+}
+
+// recordCreation takes the node ID of a directory in which a file has been opened that the catalog does not have yet.
+func (s *fileSystem) recordCreation(parentID uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d := s.inodes[parentID].directory
+	d.changedAt = getLater(d.changedAt, time.Now())
+}
+
+// readChanges applies every change that was acknowledged before the call. Concurrent calls share one read.
+func (s *fileSystem) readChanges() error {
+	r := &s.changes
+	arrival := r.startCount.Load()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.lastRead > arrival {
+		return nil
+	}
+	thisRead := r.startCount.Add(1)
+	for pageCount, isTruncated := 0, true; isTruncated; pageCount++ {
+		if pageCount == maxChangePageCount {
+			r.cursor = ""
+		}
+		page, err := s.Client.ListChanges(s.ctx, s.Bucket, s.Prefix, r.cursor)
+		if err != nil {
+			return err
+		}
+		s.applyChanges(page.Changes, page.HasGap || r.cursor == "")
+		r.cursor = page.Next
+		isTruncated = page.Truncated
+	}
+	r.lastRead = thisRead
+	return nil
+}
+
+func (s *fileSystem) applyChanges(changes []coset.Change, hasGap bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if hasGap {
+		for _, node := range s.directories {
+			node.directory.resetTime()
+		}
+	}
+	for _, change := range changes {
+		if change.Kind != coset.ChangeWrite && change.Kind != coset.ChangeDelete {
+			continue
+		}
+		for prefix := range listAncestors(change.Key) {
+			node := s.directories[prefix]
+			if node == nil {
+				continue
+			}
+			d := node.directory
+			d.changedAt = getLater(d.changedAt, change.Time)
+			d.hasDeletion = d.hasDeletion || change.Kind == coset.ChangeDelete
+			if prefix == change.Key && change.Kind == coset.ChangeWrite {
+				// The new marker has the time.
+				d.changedAt = time.Time{}
+				d.resetTime()
+			}
+		}
+	}
+}
+
+// refreshDirectory brings the time of d up to date, and fails if d no longer exists.
+func (s *fileSystem) refreshDirectory(d *directory, prefix string) error {
+	if err := s.readChanges(); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	before := *d
+	s.mutex.Unlock()
+	if before.listedTime.IsZero() {
+		return s.listDirectoryTime(d, prefix, before.resetCount)
+	} else if !before.hasDeletion {
+		return nil
+	}
+	exists, err := s.hasDirectory(prefix)
+	if err != nil {
+		return err
+	} else if !exists {
+		return errRemoved
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	d.hasDeletion = d.changedAt != before.changedAt
+	return nil
+}
+
+// listDirectoryTime examines the directory's own files, and the first page of all keys below it.
+func (s *fileSystem) listDirectoryTime(d *directory, prefix string, resetCount int) error {
+	objects, err := s.listFirstKeys(prefix, coset.MaxPageSize)
+	if err != nil {
+		return err
+	} else if len(objects) == 0 && !s.isKeptLocally(prefix) {
+		return errRemoved
+	}
+	var estimate timeEstimate
+	for _, object := range objects {
+		estimate.addObject(prefix, object)
+	}
+	if len(objects) == coset.MaxPageSize {
+		err = s.visitPages(prefix, func(page coset.ListPage) {
+			for _, object := range page.Objects {
+				estimate.addObject(prefix, object)
+			}
+		})
+	}
+	if len(objects) == 0 || errors.Is(err, errTooManyEntries) {
+		// A time that is too old would let a cleanup delete new files.
+		estimate.time = time.Now()
+	} else if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if d.resetCount == resetCount {
+		d.listedTime = estimate.time
+	}
+	return nil
+}
+
+// setDirectoryTime stores a new version of the marker, which keeps its tags and metadata. The root of a bucket has no marker.
+func (s *fileSystem) setDirectoryTime(prefix string, fileTime time.Time) error {
+	if prefix == "" || len(prefix) > coset.MaxKeyLength || !s.Client.HasFileTimes(s.ctx) {
+		return nil
+	}
+	return s.repeatOnConflict(func() error {
+		marker, err := s.statKey(prefix)
+		if err != nil || marker != nil && (s.isWriteOnce || marker.Size > 0) {
+			return err
+		}
+		options := coset.FileOptions{IfNoneMatch: true, Base: marker, GetFileTime: func() time.Time { return fileTime }}
+		options.IsAppend = marker != nil && s.Client.CanRead(s.Bucket)
+		_, err = s.Client.PutFile(s.ctx, s.Bucket, prefix, strings.NewReader(""), options)
+		return err
+	})
+}

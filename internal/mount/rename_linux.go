@@ -1,0 +1,306 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinmoor/coset"
+)
+
+// moveConcurrency is the number of keys that the rename of a directory moves at a time.
+const moveConcurrency = 16
+
+func (s *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	source, sourceErr := s.getChildKey(in.NodeId, oldName)
+	destination, destinationErr := s.getNewKey(in.Newdir, newName)
+	if err := cmp.Or(sourceErr, destinationErr); err != nil {
+		return s.reportError("rename", source, err)
+	} else if in.Flags&^unix.RENAME_NOREPLACE != 0 {
+		return s.reportError("rename", source, refusal{syscall.EINVAL, "only the flag RENAME_NOREPLACE is supported"})
+	}
+	rename := func() error { return s.moveFile(source, destination, in.Flags != 0) }
+	s.mutex.Lock()
+	// The kernel has just looked up the name, and holds its inode. Only a change of its type leaves both kinds.
+	hasFile, hasDirectory := s.files[source] != nil, s.directories[source+"/"] != nil
+	s.mutex.Unlock()
+	if hasFile && hasDirectory {
+		stored, err := s.statKey(source)
+		if err != nil {
+			return s.reportError("rename", source, err)
+		}
+		hasDirectory = stored == nil && !slices.Contains(s.listDrafts(source), source)
+	}
+	if hasDirectory {
+		rename = func() error { return s.moveDirectory(source+"/", destination+"/") }
+	}
+	if in.NodeId == in.Newdir {
+		return s.reportError("rename", source, rename())
+	}
+	return s.reportError("rename", source, s.removeEntry(in.NodeId, rename))
+}
+
+// moveFile renames a key and its draft. With isExclusive, it replaces no other file.
+func (s *fileSystem) moveFile(source, destination string, isExclusive bool) error {
+	// Every rename locks in the order of the keys.
+	first := s.lockFile(min(source, destination))
+	defer s.unlockFile(first)
+	second := s.lockFile(max(source, destination))
+	defer s.unlockFile(second)
+	moved, replaced := first, second
+	if source > destination {
+		moved, replaced = second, first
+	}
+	var err error
+	switch d := moved.draft; {
+	case isExclusive && replaced.draft != nil:
+		err = errExists
+	case d != nil && !moved.canMoveDraft():
+		err = errUploading
+	case d != nil && moved.base == nil:
+		err = moved.redirectDraft(destination, isExclusive)
+	default:
+		err = s.repeatOnConflict(func() error { return moved.moveVersion(destination, isExclusive) })
+	}
+	if err != nil {
+		return err
+	}
+	replaced.markUnlinked()
+	moved.showChanges()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.files, source)
+	moved.key = destination
+	s.files[destination] = moved
+	return nil
+}
+
+// canMoveDraft is false for an upload, whose shares are bound to its key, and for an overwrite, whose rename would publish the
+// overwritten contents under the new name.
+func (f *file) canMoveDraft() bool {
+	return f.draft.upload == nil && (f.base == nil || f.draft.isContinued)
+}
+
+// redirectDraft prepares a file that is not stored yet for its new key, whose version stays until the draft is published.
+func (f *file) redirectDraft(key string, isExclusive bool) error {
+	s := f.system
+	if err := s.Client.CheckWriteGrant(s.ctx, s.Bucket, key); err != nil {
+		return err
+	}
+	stored, err := s.statKey(key)
+	switch {
+	case err != nil:
+		return err
+	case stored != nil && isExclusive:
+		return errExists
+	case stored != nil && s.isWriteOnce:
+		return errWriteOnce
+	}
+	f.base = stored
+	f.draft.isConditional = isExclusive
+	f.draft.isContinued = false
+	f.draft.isAppendOnly = false
+	return nil
+}
+
+// moveVersion uses the library's move, which keeps the tags, the metadata, the file time and the former names.
+func (f *file) moveVersion(key string, isExclusive bool) error {
+	s := f.system
+	source, err := s.Client.OpenObject(s.ctx, s.Bucket, f.key)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := s.checkUpToDate(source.GetInfo()); err != nil {
+		return err
+	}
+	options := coset.CopyOptions{Move: true, Conditions: coset.Conditions{IfNoneMatch: isExclusive}}
+	info, err := s.Client.Copy(s.ctx, source, s.Bucket, key, options)
+	if errors.Is(err, coset.ErrPrecondition) && isExclusive {
+		if _, statErr := s.Client.Stat(s.ctx, s.Bucket, key); statErr == nil {
+			return errExists
+		}
+	}
+	if err == nil && f.base != nil && (f.base.IsSameWrite(source.GetInfo()) || f.draft != nil && f.draft.isAppendOnly) {
+		f.base = &info
+	}
+	return err
+}
+
+// waitForPrefix returns the prefix of d once no rename is moving its keys.
+func (s *fileSystem) waitForPrefix(d *directory) string {
+	for {
+		var renamed chan struct{}
+		s.mutex.Lock()
+		prefix := d.prefix
+		for source, done := range s.renames {
+			if strings.HasPrefix(prefix, source) {
+				renamed = done
+			}
+		}
+		s.mutex.Unlock()
+		if renamed == nil {
+			return prefix
+		}
+		<-renamed
+	}
+}
+
+// directoryMove is the rename of a directory. Each key is moved atomically. One that another client stores meanwhile keeps its name.
+type directoryMove struct {
+	system              *fileSystem
+	source, destination string
+	// names has the keys to move, without source.
+	names []string
+	// times has an entry for each directory that is moved, without source.
+	times map[string]*timeEstimate
+}
+
+func (s *fileSystem) moveDirectory(source, destination string) error {
+	done := make(chan struct{})
+	s.mutex.Lock()
+	s.renames[source] = done
+	s.mutex.Unlock()
+	defer func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		delete(s.renames, source)
+		close(done)
+	}()
+	marker, err := s.checkEmpty(destination)
+	if err != nil {
+		return err
+	}
+	move := &directoryMove{system: s, source: source, destination: destination, times: map[string]*timeEstimate{}}
+	if err := move.listNames(); err != nil {
+		return err
+	}
+	if marker != nil {
+		if err := s.deleteMarker(marker); err != nil {
+			return err
+		}
+	}
+	if movedNames, err := s.moveKeys(move.names, source, destination); err != nil {
+		if _, undoErr := s.moveKeys(movedNames, destination, source); undoErr != nil {
+			return fmt.Errorf("%w; some keys remain under %q, because moving them back failed: %v", err, destination, undoErr)
+		}
+		return err
+	}
+	move.renameInodes()
+	move.restoreTimes()
+	return nil
+}
+
+// listNames refuses what the move of any key is known to refuse.
+func (m *directoryMove) listNames() error {
+	s := m.system
+	for _, key := range s.listDrafts(m.source) {
+		f := s.lockFile(key)
+		isBusy := f.draft != nil && !f.canMoveDraft()
+		s.unlockFile(f)
+		if isBusy {
+			return errUploading
+		}
+		m.names = append(m.names, key[len(m.source):])
+	}
+	for object, err := range s.Client.ListAll(s.ctx, s.Bucket, m.source) {
+		if err = cmp.Or(err, s.checkUpToDate(object)); err != nil {
+			return err
+		} else if len(m.names) == maxEntryCount {
+			return errTooManyEntries
+		}
+		name := object.Key[len(m.source):]
+		m.names = append(m.names, name)
+		for prefix := range listAncestors(name) {
+			m.times[prefix] = cmp.Or(m.times[prefix], &timeEstimate{})
+			m.times[prefix].addObject(m.source+prefix, object)
+		}
+	}
+	slices.Sort(m.names)
+	m.names = slices.Compact(m.names)
+	if len(m.names) == 0 {
+		return coset.ErrNotFound
+	}
+	if slices.ContainsFunc(m.names, func(name string) bool { return len(m.destination)+len(name) > coset.MaxKeyLength }) {
+		return errLongName
+	}
+	return nil
+}
+
+// moveKeys replaces no key, and skips one that has been deleted since the listing.
+func (s *fileSystem) moveKeys(names []string, source, destination string) (movedNames []string, err error) {
+	var mutex sync.Mutex
+	moves, ctx := errgroup.WithContext(s.ctx)
+	moves.SetLimit(moveConcurrency)
+	for _, name := range names {
+		moves.Go(func() error {
+			err := ctx.Err()
+			if err == nil {
+				err = s.moveFile(source+name, destination+name, true)
+			}
+			if errors.Is(err, coset.ErrNotFound) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			movedNames = append(movedNames, name)
+			return nil
+		})
+	}
+	if err = moves.Wait(); err == nil && len(movedNames) == 0 && len(names) > 0 {
+		err = coset.ErrNotFound
+	}
+	return movedNames, err
+}
+
+func (m *directoryMove) renameInodes() {
+	s := m.system
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for prefix, node := range maps.Clone(s.directories) {
+		name, isMoved := strings.CutPrefix(prefix, m.source)
+		if !isMoved {
+			continue
+		}
+		d := node.directory
+		if estimate := m.times[name]; estimate != nil {
+			estimate.time = getLater(estimate.time, d.changedAt)
+		}
+		delete(s.directories, prefix)
+		d.prefix = m.destination + name
+		d.resetTime()
+		s.directories[d.prefix] = node
+	}
+}
+
+// restoreTimes sets the time of a directory after those below it, whose markers would count as changes. The keys are moved, so a
+// failure is only logged.
+func (m *directoryMove) restoreTimes() {
+	levels := map[int][]string{}
+	for name := range m.times {
+		depth := strings.Count(name, "/")
+		levels[depth] = append(levels[depth], name)
+	}
+	for depth := len(levels) - 1; depth >= 0; depth-- {
+		var changes errgroup.Group
+		changes.SetLimit(moveConcurrency)
+		for _, name := range levels[depth] {
+			changes.Go(func() error { return m.system.setDirectoryTime(m.destination+name, m.times[name].time) })
+		}
+		if err := changes.Wait(); err != nil {
+			m.system.reportError("keeping the times of a renamed directory", m.destination, err)
+			return
+		}
+	}
+}
