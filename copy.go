@@ -62,15 +62,15 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 		if err := c.checkDeletable(ctx, from); err != nil {
 			return ObjectInfo{}, err
 		}
-		if c.hasFormat6(ctx) {
-			options.fileTime = encodeFileTime(from.GetFileTime())
-		}
 	}
 	options.CopiedFrom = &from
 	options.movesSource = options.Move
 	recorded, err := c.makeCopySource(ctx, options.Conditions)
 	if err != nil {
 		return ObjectInfo{}, err
+	}
+	if options.Move && recorded != nil {
+		options.fileTime = encodeFileTime(from.GetFileTime())
 	}
 	isAtomicMove := options.Move && recorded != nil && bucket == from.Bucket
 	if isAtomicMove {

@@ -3,6 +3,7 @@ package coset
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"math"
@@ -21,7 +22,7 @@ type FileOptions struct {
 	// Base, unless nil, is the version that the write replaces. If the key has other contents by then, the write gives ErrPrecondition,
 	// and if it has none, ErrNotFound. A Rewrite does not count as a change.
 	Base *ObjectInfo
-	// IsAppend puts the contents of Base before the data, and keeps its tags and its metadata, except for checksums and times.
+	// IsAppend puts the contents of Base before the data, and keeps its former names, its tags and its metadata, except for checksums and times.
 	// It needs the read grant.
 	IsAppend bool
 	// GetFileTime is called at the commit. Before catalog format 6, its result is not stored.
@@ -55,7 +56,10 @@ func (c *Client) PutFile(ctx context.Context, bucket, key string, data io.Reader
 
 // prepareFileCommit looks up the key just before the commit, because a rewrite or a change of tags may have happened during the transfer.
 func (c *Client) prepareFileCommit(ctx context.Context, bucket, key string, options FileOptions) (conditions Conditions, tags Tags, err error) {
-	hasFormat6 := c.hasFormat6(ctx)
+	hasFormat6, err := c.HasFileTimes(ctx)
+	if err != nil {
+		return conditions, nil, err
+	}
 	if hasFormat6 && options.GetFileTime != nil {
 		conditions.fileTime = encodeFileTime(options.GetFileTime())
 	}
@@ -73,8 +77,11 @@ func (c *Client) prepareFileCommit(ctx context.Context, bucket, key string, opti
 		return conditions, nil, err
 	}
 	conditions.IfMatch = current.Version
-	conditions.sourceTags = current.TagsID
-	conditions.isAppend = options.IsAppend && hasFormat6
+	if options.IsAppend {
+		conditions.sourceTags = current.TagsID
+		conditions.isAppend = hasFormat6
+		conditions.CopiedFrom = &current
+	}
 	return conditions, tags, checkBase(current, options.Base)
 }
 
@@ -83,7 +90,7 @@ func checkBase(current ObjectInfo, base *ObjectInfo) error {
 	switch {
 	case base == nil:
 		return errcode.New(errcode.Invalid, "FileOptions.IsAppend needs a Base")
-	case current.Lock.IsWithdrawn:
+	case !current.Lock.IsUsable():
 		return catalog.NewLookupError(errcode.NotFound, current.Bucket, current.Key)
 	case !current.IsSameWrite(*base):
 		return errcode.New(errcode.Precondition, "the current version of key %q is %s; expected %s", current.Key, current.Version, base.Version)
@@ -112,11 +119,12 @@ func (c *Client) SetFileTime(ctx context.Context, bucket, key string, id Version
 }
 
 // HasFileTimes reports whether the catalog stores file times, as it does from format 6 on.
-func (c *Client) HasFileTimes(ctx context.Context) bool { return c.hasFormat6(ctx) }
-
-// hasFormat6 is false if the catalog is unreachable, in which case the caller's next request fails too.
-func (c *Client) hasFormat6(ctx context.Context) bool {
-	return c.cluster.Catalog.GetCachedMap().HasFormat6() || runCatalog(ctx, c, c.cluster.Catalog.RequireFormat6, "a file time") == nil
+func (c *Client) HasFileTimes(ctx context.Context) (bool, error) {
+	err := runCatalog(ctx, c, c.cluster.Catalog.RequireFormat6, "a file time")
+	if errors.Is(err, ErrPrecondition) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // encodeFileTime moves the start of 1970 by 1 ns, because 0 means that a version has no file time.

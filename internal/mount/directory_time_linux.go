@@ -197,8 +197,11 @@ func (s *fileSystem) listDirectoryTime(d *directory, prefix string, resetCount i
 
 // setDirectoryTime stores a new version of the marker, which keeps its tags and metadata. The root of a bucket has no marker.
 func (s *fileSystem) setDirectoryTime(prefix string, fileTime time.Time) error {
-	if prefix == "" || len(prefix) > coset.MaxKeyLength || !s.Client.HasFileTimes(s.ctx) {
+	if prefix == "" || len(prefix) > coset.MaxKeyLength {
 		return nil
+	}
+	if hasFileTimes, err := s.Client.HasFileTimes(s.ctx); !hasFileTimes {
+		return err
 	}
 	return s.repeatOnConflict(func() error {
 		marker, err := s.statKey(prefix)

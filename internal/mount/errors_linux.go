@@ -15,6 +15,7 @@ var errorNumbers = map[error]syscall.Errno{
 	coset.ErrNotFound:     syscall.ENOENT,
 	coset.ErrPermission:   syscall.EACCES,
 	coset.ErrWriteOnce:    syscall.EPERM,
+	coset.ErrLocked:       syscall.EPERM,
 	coset.ErrInvalid:      syscall.EINVAL,
 	coset.ErrPrecondition: syscall.ESTALE,
 	coset.ErrQuota:        syscall.EDQUOT,

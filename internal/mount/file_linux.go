@@ -144,8 +144,11 @@ func (f *file) setFileTime(fileTime time.Time) error {
 	if f.draft != nil {
 		f.draft.fileTime = fileTime
 		return nil
-	} else if f.isUnlinked || !s.Client.HasFileTimes(s.ctx) {
+	} else if f.isUnlinked {
 		return nil
+	}
+	if hasFileTimes, err := s.Client.HasFileTimes(s.ctx); !hasFileTimes {
+		return err
 	}
 	return s.repeatOnConflict(func() error {
 		stored, err := s.statKey(f.key)

@@ -233,7 +233,7 @@ func (s *fileSystem) getChildKey(parentID uint64, name string) (string, error) {
 // statKey returns nil for a key that a listing omits.
 func (s *fileSystem) statKey(key string) (*coset.ObjectInfo, error) {
 	info, err := s.Client.Stat(s.ctx, s.Bucket, key)
-	if errors.Is(err, coset.ErrNotFound) || err == nil && info.Lock.IsWithdrawn {
+	if errors.Is(err, coset.ErrNotFound) || err == nil && !info.Lock.IsUsable() {
 		return nil, nil
 	} else if err != nil {
 		return nil, err

@@ -50,7 +50,7 @@ func (s *fileSystem) openReader(node *inode, threadID uint32) (*reader, error) {
 // pinKey refuses a withdrawn version also to an administrator, because no listing shows it.
 func (s *fileSystem) pinKey(key string) (*coset.PinnedVersion, error) {
 	pinned, err := s.Client.PinVersion(s.ctx, s.Bucket, key, coset.PinOptions{})
-	if err == nil && pinned.GetInfo().Lock.IsWithdrawn {
+	if err == nil && !pinned.GetInfo().Lock.IsUsable() {
 		_ = pinned.Close()
 		return nil, coset.ErrNotFound
 	}
