@@ -53,7 +53,11 @@ func newPartInfo(upload Upload, part catalog.Part) PartInfo {
 // CreateUpload starts a multipart upload, whose parts may be sent in any order and by several clients.
 // Without the read grant, another client can complete it only after ResumeUpload. An upload that is neither completed nor aborted expires.
 func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata Metadata) (Upload, error) {
-	upload := Upload{Bucket: bucket, Key: key, ID: upload.NewUploadID()}
+	id := upload.NewUploadID()
+	if hasUploadTags(metadata) {
+		id = upload.NewTaggedUploadID()
+	}
+	upload := Upload{Bucket: bucket, Key: key, ID: id}
 	err := c.writeSegment(ctx, writeRequest{
 		Bucket: bucket, Binding: upload.newBinding(segment.RoleUploadMetadata, 0), Input: bytes.NewReader(nil),
 		Commit: func(ctx context.Context, written catalog.WrittenSegment) error {
@@ -70,8 +74,11 @@ func (c *Client) CreateUpload(ctx context.Context, bucket, key string, metadata 
 }
 
 // ResumeUpload lets this client complete an upload that another process has created with metadata, also without the read grant.
-func (c *Client) ResumeUpload(upload Upload, metadata Metadata) {
-	c.createdUploads.Add(upload, maps.Clone(metadata))
+// It has no effect on an upload with tags, whose completion then needs that grant or ResumeTaggedUpload.
+func (c *Client) ResumeUpload(resumed Upload, metadata Metadata) {
+	if hasUploadTags(metadata) || !upload.IsTaggedUploadID(resumed.ID) {
+		c.createdUploads.Add(resumed, maps.Clone(metadata))
+	}
 }
 
 // AbortUpload frees the parts of an unfinished upload.

@@ -226,18 +226,37 @@ func (c *Client) commitWithTags(
 
 // CreateTaggedUpload is CreateUpload for a version that gets tags at its completion. They count toward MaxMetadataSize until then.
 func (c *Client) CreateTaggedUpload(ctx context.Context, bucket, key string, metadata Metadata, tags Tags) (Upload, error) {
+	merged, err := mergeUploadTags(metadata, tags)
+	if err != nil {
+		return Upload{}, err
+	}
+	return c.CreateUpload(ctx, bucket, key, merged)
+}
+
+// ResumeTaggedUpload is ResumeUpload for the arguments of CreateTaggedUpload.
+func (c *Client) ResumeTaggedUpload(upload Upload, metadata Metadata, tags Tags) error {
+	merged, err := mergeUploadTags(metadata, tags)
+	if err == nil {
+		c.ResumeUpload(upload, merged)
+	}
+	return err
+}
+
+func mergeUploadTags(metadata Metadata, tags Tags) (Metadata, error) {
 	entries := Metadata{}
 	for name, value := range tags {
 		entries[uploadTagPrefix+name] = value
 	}
-	metadata, err := mergeMetadata(metadata, entries)
-	if err = cmp.Or(tags.Validate(), err); err != nil {
-		return Upload{}, err
-	}
-	return c.CreateUpload(ctx, bucket, key, metadata)
+	merged, err := mergeMetadata(metadata, entries)
+	return merged, cmp.Or(tags.Validate(), err)
 }
 
-// splitUploadTags is the inverse of CreateTaggedUpload's merge. The head must not have the tags, or they would outlast their removal.
+func hasUploadTags(merged Metadata) bool {
+	_, tags := splitUploadTags(merged)
+	return len(tags) > 0
+}
+
+// splitUploadTags is the inverse of mergeUploadTags. The head must not have the tags, or they would outlast their removal.
 func splitUploadTags(merged Metadata) (Metadata, Tags) {
 	metadata, tags := maps.Clone(merged), Tags{}
 	for name, value := range merged {

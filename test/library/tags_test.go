@@ -39,6 +39,31 @@ func waitForShareCount(cluster *clustertest.Cluster, expectedCount int) {
 	})
 }
 
+func TestResumedUploadKeepsItsTagsOrFails(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		ctx, metadata, tags := t.Context(), coset.Metadata{"run": "1"}, coset.Tags{"patient": "17"}
+		reader := openClient(t, cluster, coset.Options{})
+		for _, grants := range []string{"genomes:read+write", "genomes:write"} {
+			lab := cluster.NewLab(clustertest.LabOptions{Grants: grants})
+			creator, completer := clienttest.OpenOnLab(t, lab, coset.Options{}), clienttest.OpenOnLab(t, lab, coset.Options{})
+			upload, err := creator.CreateTaggedUpload(ctx, bucket, grants, metadata, tags)
+			require.NoError(t, err)
+			part, err := creator.PutPart(ctx, upload, 1, bytes.NewReader([]byte("ACGT")), coset.PartOptions{})
+			require.NoError(t, err)
+			completer.ResumeUpload(upload, metadata)
+			_, err = completer.CompleteUpload(ctx, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+			if !completer.CanRead(bucket) {
+				require.ErrorIs(t, err, coset.ErrPermission)
+				require.NoError(t, completer.ResumeTaggedUpload(upload, metadata, tags))
+				_, err = completer.CompleteUpload(ctx, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
+			}
+			require.NoError(t, err)
+			requireTags(t, reader, bucket, grants, coset.VersionID{}, tags)
+		}
+	})
+}
+
 func TestTagsFollowTheirVersionAndGoWithIt(t *testing.T) {
 	t.Parallel()
 	options := clustertest.Options{Timing: topology.Timing{Retention: 10 * time.Second}}

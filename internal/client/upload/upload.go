@@ -1,6 +1,7 @@
 package upload
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"encoding/binary"
@@ -23,8 +24,22 @@ const (
 func NewUploadID() (id [16]byte) {
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMicro())<<8)
 	rand.Read(id[uploadTimeSize:])
+	id[len(id)-1] &^= 1 // The last byte of taggedUploadSuffix is odd.
 	return id
 }
+
+// taggedUploadSuffix ends the ID of an upload whose metadata has tags. A client that cannot read that metadata then knows that they exist.
+const taggedUploadSuffix = "tag"
+
+// NewTaggedUploadID is NewUploadID for an upload with tags.
+func NewTaggedUploadID() [16]byte {
+	id := NewUploadID()
+	copy(id[len(id)-len(taggedUploadSuffix):], taggedUploadSuffix)
+	return id
+}
+
+// IsTaggedUploadID reports whether id is a result of NewTaggedUploadID.
+func IsTaggedUploadID(id [16]byte) bool { return bytes.HasSuffix(id[:], []byte(taggedUploadSuffix)) }
 
 // Upload is what one client knows of a multipart upload. It is safe for concurrent use.
 type Upload struct {
