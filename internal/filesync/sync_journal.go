@@ -21,19 +21,17 @@ import (
 	"github.com/tinmoor/coset/internal/objectpath"
 )
 
-// A client without the read grant cannot open the metadata that sync compares. It keeps a journal instead: one local file per key,
-// which is written before the upload. The catalog stores the entry's random Session with the version, so the two can be matched
+// A client without the read grant cannot open the metadata that sync compares. It keeps a journal instead: one local file per attempt,
+// which is written before the upload. The catalog stores the attempt's random Session with the version, so the two can be matched
 // even if the process dies at the commit, and the catalog learns nothing of the file.
 
-// journalEntry describes the last upload of one key from this machine. It is safe for concurrent use.
+// journalEntry describes the unfinished upload of one key from this machine. It is safe for concurrent use.
 type journalEntry struct {
 	path  string
 	mutex sync.Mutex
 
-	// Session is coset.Conditions.WriterSession for the contents with the SHA-256 Checksum.
-	Session     uint64 `json:"session"`
-	Checksum    []byte `json:"sha256"`
-	ChangeStamp string `json:"change_stamp"`
+	// journalAttempt is zero unless release 0.5.0 has written the entry, which held the last attempt.
+	journalAttempt
 	// Upload is zero unless a multipart upload may be unfinished. Parts holds the sealed metadata of its parts, by ID.
 	Upload coset.UploadID            `json:"upload,omitzero"`
 	Parts  map[string]coset.Metadata `json:"parts,omitempty"`
@@ -67,12 +65,16 @@ func (e *journalEntry) update(change func()) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	change()
-	text, err := json.Marshal(e)
+	return writeJournalFile(e.path, e)
+}
+
+func writeJournalFile(path string, value any) error {
+	text, err := json.Marshal(value)
 	if err == nil {
-		err = os.MkdirAll(filepath.Dir(e.path), 0o700)
+		err = os.MkdirAll(filepath.Dir(path), 0o700)
 	}
 	if err == nil {
-		err = atomicfile.Write(e.path, text, 0o600)
+		err = atomicfile.Write(path, text, 0o600)
 	}
 	if err != nil {
 		return fmt.Errorf("write the journal of sync: %w", err)
@@ -80,7 +82,10 @@ func (e *journalEntry) update(change func()) error {
 	return nil
 }
 
+var errNotInJournal = errors.New("the journal does not describe the key's version")
+
 // compareWithJournal is compareStoredObject for a key that this client may not read. upload.journal is set.
+// Until the read of this very key was denied, it returns errNotInJournal for a version that the journal lacks.
 func (s *Syncer) compareWithJournal(ctx context.Context, upload *fileUpload, bucket coset.BucketInfo) (syncAction, error) {
 	file, entry := upload.file, upload.journal
 	info, err := s.Client.Stat(ctx, bucket.Name, upload.target.Key)
@@ -93,16 +98,24 @@ func (s *Syncer) compareWithJournal(ctx context.Context, upload *fileUpload, buc
 		return actionCopy, err
 	}
 	upload.conditions = coset.Conditions{IfMatch: info.Version, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
-	isOwn := entry.Session != 0 && entry.Session == info.WriterSession
+	upload.comparedSession = info.WriterSession
+	attempt, err := entry.findAttempt(info.WriterSession)
+	if err != nil {
+		return actionCopy, err
+	}
+	isOwn := attempt != nil
+	if !isOwn && !upload.isReadDenied {
+		return actionCopy, errNotInJournal
+	}
 	if upload.isObjectNewer = !isOwn && info.ModifiedAt.After(file.Info.ModTime()); s.SkipsNewer && upload.isObjectNewer {
 		return actionSkip, nil
 	}
 	if isOwn && info.Size == file.Info.Size() {
-		if !s.ComparesChecksums && file.HoldsVersion(info.Version, entry.ChangeStamp) {
+		if !s.ComparesChecksums && file.HoldsVersion(info.Version, attempt.ChangeStamp) {
 			return actionUnchanged, nil
 		}
 		checksum, err := computeChecksum(ctx, file, 0, info.Size)
-		if err != nil || slices.Equal(checksum, entry.Checksum) {
+		if err != nil || slices.Equal(checksum, attempt.Checksum) {
 			return actionUnchanged, err
 		}
 	}
@@ -121,7 +134,7 @@ func (s *Syncer) startJournalEntry(ctx context.Context, upload *fileUpload) erro
 		return err
 	}
 	upload.session = rand.Uint64() | 1
-	return entry.update(func() { entry.Session, entry.Checksum, entry.ChangeStamp = upload.session, checksum, file.ChangeStamp })
+	return writeJournalFile(entry.getAttemptPath(upload.session), journalAttempt{Session: upload.session, Checksum: checksum, ChangeStamp: file.ChangeStamp})
 }
 
 // resumeJournaledUpload is resumeUpload for a client that may not read unfinished uploads.

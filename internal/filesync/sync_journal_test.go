@@ -3,10 +3,13 @@ package filesync
 import (
 	"context"
 	"io"
+	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -17,6 +20,34 @@ import (
 	"github.com/tinmoor/coset/internal/localfs"
 	"github.com/tinmoor/coset/internal/wait"
 )
+
+func TestOverlappingWriteOnlySyncsLeaveAUsableJournal(t *testing.T) {
+	clitest.RunOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {
+		t.Chdir(t.TempDir())
+		clitest.RunSuccessfully(t, "bucket", "create", "--write-once", "runs")
+		clitest.WriteFile(t, "input/reads", strings.Repeat("ACGT", 250_000), time.Now().Add(-time.Hour))
+		sequencer := cluster.NewLab(clustertest.LabOptions{Grants: "runs:write", Link: memnet.Link{BitsPerSecond: 8_000_000, QueueDelay: 100 * time.Millisecond}})
+		command := strings.Fields("sync ./input runs/1 --journal journal --config " + sequencer.ConfigPath)
+		countAttempts := func() int {
+			paths, err := filepath.Glob("journal/*/*")
+			assert.NoError(t, err)
+			return len(paths)
+		}
+		var runs sync.WaitGroup
+		runs.Go(func() {
+			assert.Zero(t, clitest.RunCommand(base.WithDialContext(t.Context(), sequencer.DialContext), command, nil, io.Discard, io.Discard))
+		})
+		cluster.WaitUntil(time.Minute, "the first run has started its attempt", func() bool { return countAttempts() > 0 })
+		// The second run records its attempt later, and is interrupted before its commit.
+		ctx, cancel := context.WithCancel(base.WithDialContext(t.Context(), sequencer.DialContext))
+		secondRun := make(chan int)
+		go func() { secondRun <- clitest.RunCommand(ctx, command, nil, io.Discard, io.Discard) }()
+		runs.Wait()
+		cancel()
+		<-secondRun
+		require.Contains(t, clitest.RunSuccessfully(t, command...), "0 copied, 1 unchanged")
+	})
+}
 
 func TestWriteOnlySyncContinuesAnUpload(t *testing.T) {
 	clitest.RunOnVirtualCluster(t, func(t *testing.T, cluster *clustertest.Cluster) {

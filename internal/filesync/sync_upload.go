@@ -35,6 +35,10 @@ type fileUpload struct {
 	// journal is nil if the client may read the whole bucket. session is the journal's for the last attempt.
 	journal *journalEntry
 	session uint64
+	// comparedSession is that of the version which the journal has compared, or 0.
+	comparedSession uint64
+	// isReadDenied is set once the lookup of target was refused.
+	isReadDenied bool
 }
 
 // getConditions returns the conditions of the commit.
@@ -75,6 +79,7 @@ func (s *Syncer) syncFile(ctx context.Context, upload *fileUpload, bucket coset.
 		}
 		if err == nil && action == actionCopy && !s.IsDryRun {
 			err = s.uploadFile(ctx, upload)
+			upload.removeObsoleteAttempt(err)
 			if isWriteConflict(err) && upload.conflictCount+1 < maxUploadAttempts {
 				continue
 			} else if err == nil || upload.conflictCount < maxSharedAttempts {
@@ -106,14 +111,18 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 		return actionSkip, nil
 	}
 	if upload.journal != nil && s.isReadDenied.Load() {
-		return s.compareWithJournal(ctx, upload, bucket)
+		// Prefix grants may allow the read of some keys only, so another key's denial is no reason to replace this one.
+		if action, err := s.compareWithJournal(ctx, upload, bucket); !errors.Is(err, errNotInJournal) {
+			return action, err
+		}
 	}
 	// A prefix grant may allow the read.
 	object, err := s.Client.PinVersion(ctx, bucket.Name, upload.target.Key, withoutPrefetch)
-	if errors.Is(err, coset.ErrNotFound) {
+	if errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPermission) && s.isWithdrawn(ctx, upload.target) {
 		return s.selectNewKey(ctx, upload)
 	} else if errors.Is(err, coset.ErrPermission) && upload.journal != nil {
 		s.isReadDenied.Store(true)
+		upload.isReadDenied = true
 		return s.compareWithJournal(ctx, upload, bucket)
 	} else if err != nil {
 		return actionCopy, err
@@ -146,6 +155,12 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 func (s *Syncer) selectNewKey(ctx context.Context, upload *fileUpload) (syncAction, error) {
 	upload.conditions = coset.Conditions{IfNoneMatch: true, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
 	return actionCopy, cmp.Or(s.requireNotPurged(ctx, upload.target), upload.file.RequireNoWriter(s.MinAge.getQuietPeriod()))
+}
+
+// isWithdrawn tells the refused read of a withdrawn version from a missing grant.
+func (s *Syncer) isWithdrawn(ctx context.Context, target objectpath.Path) bool {
+	info, err := s.Client.Stat(ctx, target.Bucket, target.Key)
+	return err == nil && !info.Lock.IsUsable()
 }
 
 func (s *Syncer) requireNotPurged(ctx context.Context, target objectpath.Path) error {

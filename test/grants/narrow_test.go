@@ -1,12 +1,15 @@
 package grants
 
 import (
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/cli/clitest"
 )
 
@@ -25,6 +28,38 @@ func TestListAndAuditGrantsReadNoFile(t *testing.T) {
 			}
 			require.Zero(f, narrow.countServedShares(f.GetConfig().ListServers(), f.listSegments("x")[0]))
 		}
+	})
+}
+
+func TestKeyThatSyncCannotReadLeavesTheOtherFilesAlone(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		const fileCount = 40
+		directory := f.TempDir()
+		writeFile := func(name string) {
+			clitest.WriteFile(f.T, filepath.Join(directory, name), "ACGT", time.Now().Add(-time.Hour))
+		}
+		for index := range fileCount {
+			writeFile(fmt.Sprint("readable/", index))
+		}
+		writeFile("a-unreadable")
+		writeFile("readable/0-withdrawn")
+		command := "sync --journal " + f.TempDir() + " " + directory + " genomes/runs"
+		f.owner.runCommand(0, "bucket versioning genomes on")
+		f.owner.runCommand(0, command)
+		f.owner.runCommand(0, "rm genomes/runs/a-unreadable")
+		f.owner.runCommand(0, "legal-hold on genomes/runs/readable/0-withdrawn")
+		_, err := f.owner.client.Purge(f.Context(), bucket, "runs/readable/0-withdrawn", coset.PurgeOptions{})
+		require.ErrorIs(f, err, coset.ErrLocked)
+		f.createGrant("runs", "write,list", "1h")
+		f.createGrant("runs/readable", "read", "1h")
+		output := f.visitor.runCommand(1, command)
+		require.Contains(f, output, "was purged")
+		versions := f.owner.runCommand(0, "ls --versions genomes/runs/readable/")
+		require.Len(f, strings.Split(strings.TrimSpace(versions), "\n"), fileCount+1, versions)
+
+		writeFile("z-new")
+		require.Contains(f, f.addLab("writer", "genomes:read+write").runCommand(1, command), "was purged")
+		require.Equal(f, "ACGT", f.owner.runCommand(0, "get genomes/runs/z-new -"))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/download"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
