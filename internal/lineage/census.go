@@ -157,18 +157,18 @@ func (c *Census) countUnder(record *topology.Arbiters, threshold Threshold, minS
 
 // IsArbiterChangeDue reports whether a catalog with recoveryCount must commit a successor of current, which may be nil, to reach target.
 func IsArbiterChangeDue(current *topology.Arbiters, target []topology.GroupID, recoveryCount uint64) bool {
-	return isInherited(current, recoveryCount) || current.OutgoingGroups != nil || !slices.Equal(current.Groups, target)
+	return IsInherited(current, recoveryCount) || current.OutgoingGroups != nil || !slices.Equal(current.Groups, target)
 }
 
-// isInherited reports whether record is nil or of an earlier catalog. The servers may then have a newer one.
-func isInherited(record *topology.Arbiters, recoveryCount uint64) bool {
+// IsInherited reports whether record is nil or of an earlier catalog. The servers may then have a newer one.
+func IsInherited(record *topology.Arbiters, recoveryCount uint64) bool {
 	return record == nil || topology.CountRecoveries(record.Index) < recoveryCount
 }
 
 // PlanArbiterChange returns the successor of the asker's record on the way to target, without an index. It returns nil if
 // too few servers have answered, or have stored that record. The asker must be the leader, and no answer may have shown a later catalog.
 func (c *Census) PlanArbiterChange(target []topology.GroupID) *topology.Arbiters {
-	if isInherited(c.own, c.recoveryCount) {
+	if IsInherited(c.own, c.recoveryCount) {
 		switch tally := c.Count(CountLeaseEndingQuorum); {
 		case !tally.IsSufficient():
 			return nil

@@ -116,3 +116,27 @@ func (c *Config) ListReplacedServers(next *Config) []ServerID {
 		return !exists || nextAddress == address && next.GetRevokedSerial(server) == c.GetRevokedSerial(server)
 	})
 }
+
+// IsInstalled reports whether group is an arbiter group or has reported a disk. No other group can hold a share.
+func (m *Map) IsInstalled(group GroupID) bool {
+	status := m.FindGroup(group)
+	return m.Arbiters.HasGroup(group) || status != nil && slices.ContainsFunc(status.Servers, func(server ServerStatus) bool { return server.Disk != 0 })
+}
+
+// ListLockKeepers returns the servers of one set of arbiter groups that store the lock log: one for each share index, from the
+// groups of its zone in turn. So neither the loss of a zone nor a stop of one slot in every group affects more than a fifth of them.
+func (c *Config) ListLockKeepers(arbiterGroups []GroupID) (keepers []ServerID) {
+	for zone := range c.Shape.ZoneCount {
+		groups := slices.DeleteFunc(slices.Clone(c.ListZoneGroups(zone)), func(group GroupID) bool { return !slices.Contains(arbiterGroups, group) })
+		if len(groups) == 0 {
+			continue
+		}
+		for slot := range c.Shape.GroupSize {
+			keepers = append(keepers, ServerID{Group: groups[slot%len(groups)], Slot: uint8(slot)})
+		}
+	}
+	return keepers
+}
+
+// CountLockWriteQuorum returns the number of keepers that must store a change of a lock before it is acknowledged.
+func CountLockWriteQuorum(keeperCount int) int { return (2*keeperCount + 2) / 3 }

@@ -38,6 +38,8 @@ type Map struct {
 	CatalogFormat int `cbor:",omitempty"`
 	// Arbiters is nil before format 5.
 	Arbiters *Arbiters `cbor:",omitempty"`
+	// RevocationSequence is that of the last revocation of a prefix grant that no client has sent to the servers. It needs format 6.
+	RevocationSequence uint64 `cbor:",omitempty"`
 }
 
 // MayHaveGenerations reports whether any share may have been renewed. A restore may have lost the record of that.

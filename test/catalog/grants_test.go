@@ -41,3 +41,19 @@ func TestRevokedGrantStaysRevokedAfterARestore(t *testing.T) {
 		require.Contains(t, f.runCommand(0, "admin", "audit-log", "--action=revoke-grant"), "(catalog)")
 	})
 }
+
+func TestGrantThatEndedWithItsBucketStaysRevokedAfterARestore(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		words := strings.Fields(f.runCommand(0, "grant", "create", bucket+"/A", "--to=visitor", "--actions=read,list", "--expires=30d"))
+		file := f.writeBackup()
+		f.runCommand(0, "bucket", "delete", bucket)
+		time.Sleep(3 * time.Second)
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+
+		visitor := clienttest.OpenOnLab(t, f.NewLab(clustertest.LabOptions{Name: "visitor", Grants: "home:read"}), coset.Options{})
+		_, err := visitor.List(t.Context(), bucket, coset.ListOptions{Prefix: "A/"})
+		require.ErrorIs(t, err, coset.ErrPermission)
+		require.Contains(t, f.runCommand(0, "grant", "list", "--all", bucket), words[len(words)-1]+" revoked")
+	})
+}

@@ -7,15 +7,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/service/locks"
 	"github.com/tinmoor/coset/internal/cli/base"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/server"
@@ -135,13 +134,13 @@ func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 	})
 }
 
-func TestKnownBugLostVersionCanBeLocked(t *testing.T) {
+func TestLostVersionCannotBeLocked(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the restore takes over a minute under the race detector")
 	}
 	runWithOptions(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode, Timing: topology.Timing{Retention: 5 * time.Second}}, func(t *testing.T, f *fixture) {
 		f.runCommand(0, "bucket", "versioning", bucket, "on")
-		f.putObjects("lost")
+		f.putObjects("lost", "intact")
 		info, err := f.client.Stat(f.Context(), bucket, "lost")
 		require.NoError(t, err)
 		file := f.writeBackup()
@@ -153,12 +152,13 @@ func TestKnownBugLostVersionCanBeLocked(t *testing.T) {
 		require.Contains(t, output, "lost keys: 1;")
 		require.Contains(t, output, "a locked version can be deleted only after its retention date")
 
-		f.lockKeys("lost")
+		f.lockKeys("intact")
+		require.Contains(t, f.runCommand(base.ExitRefused, "retention", "set", bucket+"/lost", "--until", lockDate, "--timeout", "2s"), "cannot be read")
+		require.Contains(t, f.runCommand(base.ExitRefused, "legal-hold", "on", bucket+"/lost", "--timeout", "2s"), "cannot be read")
+		f.runCommand(0, "legal-hold", "off", bucket+"/lost")
 		results, err := f.client.DeleteVersions(f.Context(), bucket, []coset.Deletion{{Key: "lost", Version: info.Version}})
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, func(t assert.TestingT) {
-			assert.NotErrorIs(t, results[0].Err, coset.ErrLocked, "a lock that was set after the loss prevents the deletion")
-		})
+		require.NoError(t, results[0].Err)
 	})
 }
 
@@ -178,6 +178,51 @@ func TestLockIsAcknowledgedOnlyWithEnoughCopies(t *testing.T) {
 			_, err := f.GetDisk(topology.ServerID{Group: 1, Slot: 14}).GetFiles().Stat(path.Join(clustertest.DataDirectory, locks.LogFileName))
 			return err == nil
 		})
+	})
+}
+
+func TestUninstalledGroupsBlockNeitherLocksNorARestore(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.runCommand(0, "bucket", "create", "unchanged")
+		f.putObjects("key")
+		addGroups(t, f.Cluster, 10)
+		file := f.writeBackup()
+		f.lockKeys("key")
+		f.restoreBackup(file)
+		f.runCommand(0, "ls", "unchanged") // This waits for the survey of the lost commits.
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.requireLocked(bucket, "key")
+	})
+}
+
+// The second lock is only on the new groups, which the backup's arbiter record lacks.
+func TestRestoreAsksTheKeepersOfTheNewestArbiters(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores ten groups")
+	}
+	runWithOptions(t, clustertest.Options{ConfigureCluster: repairtest.SelectSmallCode}, func(t *testing.T, f *fixture) {
+		oldGroups := []string{"g00", "g01", "g02", "g03", "g04"}
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.putObjects("first", "second")
+		file := f.writeBackup()
+		f.lockKeys("first")
+		f.AddGroups(5)
+		for group := range topology.GroupID(len(oldGroups)) {
+			f.runCommand(0, "admin", "drain", "--timeout", "2m", group.String())
+		}
+		f.lockKeys("second")
+
+		var restoreFile bytes.Buffer
+		restore, err := backup.WriteRestoreFile(f.Context(), f.Session, &restoreFile, bytes.NewReader(file), nil)
+		require.NoError(t, err)
+		for _, voter := range restore.Voters {
+			require.NotContains(t, oldGroups, voter.Group.String(), "a drained group is no arbiter")
+		}
+		f.restoreBackup(file, oldGroups...)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.requireLocked(bucket, "first")
+		f.requireLocked(bucket, "second")
 	})
 }
 

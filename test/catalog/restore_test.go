@@ -115,6 +115,24 @@ func TestRestoreBlocksBucketsWithLostDeletes(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{Retention: time.Hour}, test)
 }
 
+func TestRestoreBlocksBucketWhoseFirstAnswersAreFromNewDisks(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Hour, GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
+		f.putObjects("key")
+		file := f.writeBackup()
+		// Only g00, g01 and the first 9 slots of g02 store the mark.
+		unmarked := slices.Concat(listSlots("g02", 15)[9:], []string{"g03", "g04"})
+		f.SetDiskFault(memdisk.Fault{Operations: memdisk.Writes, PathContains: "delete-marks", Err: syscall.ENOSPC}, unmarked...)
+		f.deleteObject("key")
+		f.SetDiskFault(memdisk.Fault{}, unmarked...)
+		silent := slices.Concat([]string{"g01"}, listSlots("g02", 9))
+		f.restoreBackup(file, "g00")
+		f.Kill(silent...)
+		time.Sleep(30 * time.Second)
+		f.Start(silent...)
+		require.Contains(t, f.runCommand(4, "get", "--timeout", "20s", bucket+"/key", "-"), "accept-lost-commits")
+	})
+}
+
 func listSlots(group string, count int) (targets []string) {
 	for slot := range count {
 		targets = append(targets, fmt.Sprintf("%ss%02d", group, slot))
@@ -151,6 +169,41 @@ func TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups(t *testing.T) {
 		})
 		f.WaitUntilHealthy()
 		f.requireContents()
+	})
+}
+
+func TestRestoreRebuildsSegmentThatIsSplitBetweenTwoDrainingGroups(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restores 165 servers")
+	}
+	runWithFixture(t, 11, topology.Timing{GracePeriod: time.Hour}, func(t *testing.T, f *fixture) {
+		setState := func(group topology.GroupID, state topology.GroupState) {
+			require.NoError(t, f.Session.Catalog.SetGroupState(f.Context(), group, state))
+		}
+		key := f.putObjectInGroup(0)
+		otherGroup := topology.GroupID(1)
+		if len(f.listLiveSegments()[otherGroup]) == 0 {
+			otherGroup = 6
+		}
+		// The backup has the key in g00 and both drains. The move to g05 follows it.
+		f.runCommand(0, "admin", "repair", "pause")
+		setState(0, topology.GroupDraining)
+		setState(5, topology.GroupDraining)
+		file := f.writeBackup()
+		setState(5, topology.GroupActive)
+		setState(10, topology.GroupDraining)
+		f.Stop(listSlots("g00", 7)...)
+		f.runCommand(0, "admin", "repair", "resume")
+		f.waitUntil("the running servers of g00 are empty", func() bool { return f.countHeldShares(listSlots("g00", 15)[7:]...) == 0 })
+		require.Positive(t, f.countHeldShares("g05"))
+		f.restoreBackup(file, slices.Concat([]string{otherGroup.String()}, listSlots("g05", 7))...)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.runCommand(0, "admin", "repair", "resume")
+		f.waitUntil("the key is readable", func() bool {
+			_, err := clienttest.ReadData(f.Context(), f.client, key)
+			return err == nil
+		})
+		f.waitUntil("the key has left the draining groups", func() bool { return len(f.listLiveSegments()[10]) > 0 })
 	})
 }
 

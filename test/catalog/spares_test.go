@@ -46,3 +46,35 @@ func TestSpareServesAgainAfterARestoreFromBeforeItsTakeover(t *testing.T) {
 		f.requireContents()
 	})
 }
+
+func TestRestoredVotersGetTheirSlotsBackFromSpares(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts the cluster twice")
+	}
+	options := clustertest.Options{SpareCount: 1, Timing: topology.Timing{GracePeriod: 10 * time.Second}}
+	runWithOptions(t, options, func(t *testing.T, f *fixture) {
+		primaries := []string{"g00s14", "g01s14", "g02s14", "g03s14", "g04s14"}
+		countServingSpares := func() int {
+			clusterMap, err := f.Session.Catalog.RefreshMap(f.Context())
+			require.NoError(t, err)
+			return len(clusterMap.CollectSpareHolders())
+		}
+		f.putObjects("kept", "deleted")
+		// The primaries are voters, so they fail in two batches.
+		for _, count := range []int{3, 5} {
+			f.Kill(primaries[:count]...)
+			f.waitUntil("the spares serve", func() bool { return countServingSpares() == count })
+			f.WaitUntilHealthy()
+		}
+		file := f.writeBackup()
+		f.Start(primaries...)
+		f.waitUntil("the primaries serve", func() bool { return countServingSpares() == 0 })
+		f.deleteObject("deleted")
+		time.Sleep(10 * time.Second)
+
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.requireContents()
+		require.Contains(t, f.runCommand(4, "admin", "list-unreadable"), "lost keys: 1;", "five standbys cannot have rank k")
+	})
+}

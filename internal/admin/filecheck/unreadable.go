@@ -38,15 +38,15 @@ type UnreadableKey struct {
 	Rank        int `json:"rank"`
 	ClusterRank int `json:"cluster_rank"`
 	Dimension   int `json:"dimension"`
-	// SilentServerCount counts the servers of the cluster that did not answer, and so may hold further shares.
+	// SilentServerCount counts the servers of installed groups that did not answer, and so may hold further shares.
 	SilentServerCount int `json:"silent_server_count"`
 	// StandbyCount counts the running machines that have a share index but hold no slot. No probe covers their shares.
 	StandbyCount int `json:"standby_count,omitempty"`
 }
 
-// IsLost reports whether every server has answered, no standby runs, and all shares together do not suffice.
+// IsLost reports whether every server has answered, and all shares together do not suffice, even if each standby has one.
 func (k *UnreadableKey) IsLost() bool {
-	return k.SilentServerCount == 0 && k.StandbyCount == 0 && k.ClusterRank < k.Dimension
+	return k.SilentServerCount == 0 && k.ClusterRank+k.StandbyCount < k.Dimension
 }
 
 // countStandbys omits free spares. Until the standbys have had the time to report to a new leader, it assumes one per bound spare.
@@ -191,10 +191,15 @@ func (u unreadableSegments) probePage(ctx context.Context, cluster *session.Sess
 // probeAllGroups returns the share indexes of each of ids that any server stores.
 func probeAllGroups(ctx context.Context, cluster *session.Session, ids []segment.ID) (holders []mrlrc.ShareSet, silentServerCount int) {
 	config, request := cluster.Credentials.GetConfig(), &shareapi.ProbeRequest{Segments: ids}
+	clusterMap := cluster.Catalog.GetCachedMap()
 	results := make(chan *survey.Result, len(config.Groups))
 	for _, group := range config.Groups {
 		go func() {
-			results <- survey.ProbeServers(ctx, cluster.Transport, config, config.ListGroupServers(group.ID), request, probeTimeout)
+			result := survey.ProbeServers(ctx, cluster.Transport, config, config.ListGroupServers(group.ID), request, probeTimeout)
+			if !clusterMap.IsInstalled(group.ID) {
+				result.Failures = nil
+			}
+			results <- result
 		}()
 	}
 	holders = make([]mrlrc.ShareSet, len(ids))

@@ -28,6 +28,8 @@ type stopAssessment struct {
 	rankLossCount int
 	// hasFindings means that the scrub has found wrong shares. The right ones of such a segment may have rank k exactly.
 	hasFindings bool
+	// lacksLockKeepers means that too few servers would store a lock for its acknowledgement.
+	lacksLockKeepers bool
 }
 
 func (a stopAssessment) String() string {
@@ -37,6 +39,9 @@ func (a stopAssessment) String() string {
 	writes := "writes are refused"
 	if a.dimension > 0 {
 		writes = fmt.Sprintf("writes use dimension %d", a.dimension)
+	}
+	if a.dimension > 0 && a.lacksLockKeepers {
+		writes = "writes with a lock are refused"
 	}
 	return fmt.Sprintf("%s; %s; %s", formatMargin(a.fileMargin, "the worst affected file", "is unreadable"),
 		formatMargin(a.voterMargin, "the catalog", "has no quorum"), writes)
@@ -50,7 +55,7 @@ func formatMargin(margin int, subject, failure string) string {
 }
 
 func (a stopAssessment) isSafe(margin int) bool {
-	return min(a.fileMargin, a.voterMargin) >= margin && a.dimension > 0 && !a.hasFindings
+	return min(a.fileMargin, a.voterMargin) >= margin && a.dimension > 0 && !a.hasFindings && !a.lacksLockKeepers
 }
 
 // CheckStop returns errcode.ErrUnavailable unless, with servers stopped, writes succeed and every
@@ -145,6 +150,12 @@ func (s *clusterState) assessLiveness(remaining detailsByServer) stopAssessment 
 	assessment.hasFindings = slices.ContainsFunc(s.Groups, func(group catalog.GroupStatus) bool { return group.Repair.Scrub.InconsistentSegmentCount > 0 })
 	for _, details := range s.servers {
 		assessment.hasFindings = assessment.hasFindings || details.FindingCount > 0
+	}
+	if s.Map.Arbiters != nil {
+		assessment.lacksLockKeepers = slices.ContainsFunc(s.Map.Arbiters.ListSets(), func(groups []topology.GroupID) bool {
+			keepers := s.config.ListLockKeepers(groups)
+			return selectShareIndexes(keepers, remaining).Count() < topology.CountLockWriteQuorum(len(keepers))
+		})
 	}
 	return assessment
 }

@@ -109,7 +109,7 @@ func (r *Report) adviseOnUnreadableFiles() string {
 	case r.ServersUp < r.ServersTotal:
 		return "start the servers that are down, with their disks; coset admin list-unreadable names the files"
 	case r.hasStandby():
-		return "delete nothing: " + StandbyAdvice
+		return "delete only the keys that coset admin list-unreadable calls lost; for the others, " + StandbyAdvice
 	default:
 		return "every server is up, so run coset admin list-unreadable, then write those keys again or delete them; a locked version can be deleted only when its lock ends"
 	}

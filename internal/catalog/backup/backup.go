@@ -17,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/consensus/backupfile"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -104,7 +105,7 @@ func WriteRestoreFile(ctx context.Context, cluster *session.Session, destination
 	census := cluster.Catalog.GetLineage().TakeAdministratorCensus(ctx, cluster.Transport)
 	live, replaced := census.Answered, slices.Concat(census.Applied.ListReplacedServers(cluster.Credentials.GetConfig()), census.Replacements)
 	if len(voters) == 0 {
-		restore.Voters = selectVoters(census.Applied, live)
+		restore.Voters = selectVoters(census.Applied, census.Count(lineage.CountLeaseEndingQuorum).Record, live)
 	} else if err := checkVoters(census.Applied, voters); err != nil {
 		return nil, err
 	}

@@ -6,9 +6,9 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// selectVoters returns topology.VotersPerZone servers of each zone: live ones where there are any, then in different
-// groups, then of the highest slots, because the lowest coordinate their groups.
-func selectVoters(config *topology.Config, live []topology.ServerID) (voters []topology.ServerID) {
+// selectVoters returns topology.VotersPerZone servers of each zone: live ones where there are any, then arbiters, then in
+// different groups, then of the highest slots, because the lowest coordinate their groups. arbiters may be nil.
+func selectVoters(config *topology.Config, arbiters *topology.Arbiters, live []topology.ServerID) (voters []topology.ServerID) {
 	for zone := range config.Shape.ZoneCount {
 		var candidates []topology.ServerID
 		for slot := config.Shape.GroupSize - 1; slot >= 0; slot-- {
@@ -18,6 +18,9 @@ func selectVoters(config *topology.Config, live []topology.ServerID) (voters []t
 		}
 		getPenalty := func(server topology.ServerID) (penalty int) {
 			if !slices.Contains(live, server) {
+				penalty += 4
+			}
+			if arbiters != nil && !slices.Contains(arbiters.Groups, server.Group) {
 				penalty += 2
 			}
 			if slices.ContainsFunc(voters, func(voter topology.ServerID) bool { return voter.Group == server.Group }) {

@@ -128,7 +128,11 @@ func (c *controller) getFormatVersion() int {
 
 func (c *controller) newInitialization() *commands.Initialization {
 	c.formatVersion = c.getFormatVersion()
-	return &commands.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: c.formatVersion}
+	initialization := &commands.Initialization{ClusterID: c.initial.ClusterID, FormatVersion: c.formatVersion}
+	if c.formatVersion >= 6 {
+		initialization.Voters = quorum.ListServers(c.initial.Membership.Voters)
+	}
+	return initialization
 }
 
 func (c *controller) runStep(ctx context.Context) error {

@@ -172,13 +172,11 @@ func selectMerge(summary *state.Summary, current []topology.GroupID, dimension i
 		return nil
 	}
 	source, _ := maximizeRank(config, target, targetShares, getShares)
-	// The planner would give the move another target in place of a draining group.
+	// A draining target would have to move the segment again.
 	isDraining := func(group topology.GroupID) bool { return summary.Map.FindGroup(group).State == topology.GroupDraining }
 	for zone := range target {
-		if source[zone] != target[zone] && isDraining(target[zone]) {
-			if source[zone], target[zone] = target[zone], source[zone]; isDraining(target[zone]) {
-				return nil
-			}
+		if isDraining(target[zone]) && !isDraining(source[zone]) {
+			source[zone], target[zone] = target[zone], source[zone]
 		}
 	}
 	return &commands.SegmentMerge{Source: source, Target: target}

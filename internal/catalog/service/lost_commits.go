@@ -66,7 +66,10 @@ func (s *Service) surveyLostCommits(ctx context.Context, summary *state.Summary,
 		backupSequence = 0
 	}
 	s.fetchProtectedBuckets(ctx, &shareapi.ListProtectedBucketsRequest{RestoreEpoch: restoreEpoch, BackupSequence: backupSequence}, answers)
-	if config := s.options.Credentials.GetConfig(); countUnsurveyedIndexes(config, answers) >= slices.Min(config.ListDimensions()) {
+	config := s.options.Credentials.GetConfig()
+	// A group plus 2 of those that have answered may have lost their shares and delete marks with their disks.
+	lostDiskCount := config.Shape.GroupSize + topology.ExtraLossCount
+	if countUnsurveyedIndexes(config, summary.Map, answers)+lostDiskCount >= slices.Min(config.ListDimensions()) {
 		return nil
 	}
 	buckets := slices.DeleteFunc(slices.Concat(slices.Collect(maps.Values(answers))...), func(name string) bool {
@@ -107,10 +110,12 @@ func (s *Service) fetchProtectedBuckets(ctx context.Context, request *shareapi.L
 }
 
 // countUnsurveyedIndexes returns the most servers that answers lacks in any placement, including those of the lost history.
-func countUnsurveyedIndexes(config *topology.Config, answers map[topology.ServerID][]string) int {
+func countUnsurveyedIndexes(config *topology.Config, clusterMap *topology.Map, answers map[topology.ServerID][]string) int {
 	answerCounts := map[topology.GroupID]int{}
-	for server := range answers {
-		answerCounts[server.Group]++
+	for _, server := range config.ListServers() {
+		if _, hasAnswered := answers[server]; hasAnswered || !clusterMap.IsInstalled(server.Group) {
+			answerCounts[server.Group]++
+		}
 	}
 	return config.Shape.ZoneCount*config.Shape.GroupSize - sumZoneCounts(config, answerCounts, slices.Min)
 }

@@ -84,6 +84,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, errNotServing
 		}
 	}
+	if mutation.SetLock != nil {
+		if err := s.checkVersionLockable(ctx, mutation.SetLock); err != nil {
+			return &catalog.MutationResult{Code: errcode.Unavailable, Message: err.Error(), IsProvisional: true}, nil
+		}
+	}
 	var refused []segment.ID
 	if move := command.Request.Mutation.Move; move != nil {
 		if refused, err = s.confirmMove(ctx, move); err != nil {

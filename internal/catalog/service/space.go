@@ -54,14 +54,18 @@ func (c *controller) markNearlyFullServers(report *catalog.GroupReport, clusterM
 
 // updateSpace keeps the previous estimates if the database cannot be read.
 func (c *controller) updateSpace(clusterMap *topology.Map) {
+	hasUnconfirmedSegments := map[topology.PlacementID]bool{}
 	sizes, err := readLocal(c.service, func(view *queries.View) map[topology.PlacementID]int64 {
 		sizes := map[topology.PlacementID]int64{}
 		for _, placement := range clusterMap.Placements {
-			sizes[placement.ID] = view.GetPlacementTotals(placement.ID).EstimateDiskBytes()
+			totals := view.GetPlacementTotals(placement.ID)
+			sizes[placement.ID] = totals.EstimateDiskBytes()
+			hasUnconfirmedSegments[placement.ID] = totals.UnconfirmedCount > 0
 		}
 		return sizes
 	})
 	if err == nil {
+		c.health.SetUnconfirmedPlacements(hasUnconfirmedSegments)
 		c.health.UpdateSpace(clusterMap, sizes, c.collectSpaces(), c.now)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -82,6 +83,9 @@ func (s *Service) registerLocks() {
 		GetSummary: s.machine.GetSummary, Propose: s.proposeCommand, ReadWallClock: s.readWallClock,
 		ListVoters: func() []topology.ServerID { return quorum.ListServers(s.host.GetStatus().Membership.Voters) },
 		ReadState:  s.readState,
+		IsInherited: func(record *topology.Arbiters) bool {
+			return lineage.IsInherited(record, topology.CountRecoveries(s.host.GetStatus().AppliedIndex))
+		},
 	})
 }
 

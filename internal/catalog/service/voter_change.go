@@ -280,7 +280,7 @@ func (s *Service) runArbiterChanges(ctx context.Context) {
 			continue
 		}
 		next := s.host.PlanArbiterChange(ctx, summary.Map)
-		if next == nil {
+		if next == nil || !s.locks.PrepareArbiterChange(ctx, summary.Map.Arbiters, next) {
 			continue
 		}
 		change := &commands.ArbiterChange{PreviousIndex: summary.Map.Arbiters.GetIndex(), Next: *next}

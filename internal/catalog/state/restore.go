@@ -39,6 +39,7 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	t.skipPositions()
 	// The lost history may have newer backups of every restored version.
 	t.Counters.BackupSequence, t.Counters.BackedUpUntil = t.Counters.AuditSequence, max(t.Counters.BackedUpUntil, t.GetLatestTime())
+	t.ReturnSlotsToPrimaries(initialization.Voters)
 	t.blockReads()
 	t.SuspendGrants()
 	t.StartLockSurvey()

@@ -49,9 +49,10 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 			keys := filecheck.ListUnreadableKeys(command.Context(), cluster, flags.Timeout)
 			err := base.PrintListing(command.OutOrStdout(), isJSON, keys, func(key filecheck.UnreadableKey) unreadableKeyDocument {
 				keyCount, silentServerCount = keyCount+1, max(silentServerCount, key.SilentServerCount)
-				standbyCount = max(standbyCount, key.StandbyCount)
 				if key.IsLost() {
 					lostCount++
+				} else {
+					standbyCount = max(standbyCount, key.StandbyCount)
 				}
 				return unreadableKeyDocument{key, key.IsLost()}
 			})
@@ -62,7 +63,7 @@ func newListUnreadableCommand(flags *base.Flags) *cobra.Command {
 				return errcode.New(errcode.Unavailable, "unreadable keys: %d; servers that do not answer and may hold their shares: %d; "+
 					"start those with their disks before you delete a key", keyCount, silentServerCount)
 			case standbyCount > 0:
-				return errcode.New(errcode.Unavailable, "unreadable keys: %d; %s", keyCount, health.StandbyAdvice)
+				return errcode.New(errcode.Unavailable, "unreadable keys: %d, of which lost: %d; for the rest, %s", keyCount, lostCount, health.StandbyAdvice)
 			case lostCount < keyCount:
 				return errcode.New(errcode.Unavailable, "unreadable keys: %d, of which lost: %d; other groups hold the shares of the rest, "+
 					"so keep those keys and repeat the command later", keyCount, lostCount)

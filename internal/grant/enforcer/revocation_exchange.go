@@ -24,6 +24,8 @@ const (
 	copyInterval   = time.Hour
 	copyTimeout    = time.Minute
 	pageTimeout    = 2 * time.Second
+	// mapCheckInterval is the time between two reads of the cached map.
+	mapCheckInterval = time.Second
 )
 
 // RegisterHandlers serves the RPCs of revocations from s.
@@ -43,13 +45,29 @@ func (s *RevocationSet) RegisterHandlers(server *transport.Server) {
 // FollowCatalog copies the catalog's revocations into s, and drops the expired ones, until ctx ends.
 func (s *RevocationSet) FollowCatalog(ctx context.Context, client *catalogclient.Client, logError func(error)) {
 	var sequence uint64
-	for delay := firstCopyDelay; wait.Sleep(ctx, wait.ApplyJitter(delay)) == nil; {
+	// announcedSequence is the map's at the last attempt, so that a failed one is repeated only after its delay.
+	var announcedSequence uint64
+	for delay := firstCopyDelay; waitUntilCopyIsDue(ctx, client, wait.ApplyJitter(delay), &announcedSequence) == nil; {
 		err := cmp.Or(s.RemoveExpired(time.Now().Add(-grant.ExpiryMargin)), s.copyRevocations(ctx, client, &sequence))
 		if delay = copyInterval; err != nil && ctx.Err() == nil {
 			delay = firstCopyDelay
 			logError(err)
 		}
 	}
+}
+
+// waitUntilCopyIsDue returns after delay, or once the map announces another revocation than announcedSequence, which it then updates.
+func waitUntilCopyIsDue(ctx context.Context, client *catalogclient.Client, delay time.Duration, announcedSequence *uint64) error {
+	for deadline := time.Now().Add(delay); time.Now().Before(deadline); {
+		if clusterMap := client.GetCachedMap(); clusterMap != nil && clusterMap.RevocationSequence != *announcedSequence {
+			*announcedSequence = clusterMap.RevocationSequence
+			break
+		}
+		if err := wait.Sleep(ctx, mapCheckInterval); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 // copyRevocations advances sequence.

@@ -5,8 +5,8 @@
 **Cause.** The locator takes one group per zone.
 
 **Fix.** If only the union reaches rank k, the leader switches the segment to a placement of one group whose successor has the other. The move's repair reads both.
-A copy between groups was rejected as a second mechanism. If both groups are draining, the merge waits until one drain is cancelled.
+A copy between groups was rejected as a second mechanism. If both groups are draining, the target is evacuated only after the merge; at first the merge waited until one drain was cancelled (found by reading).
 
 **Cost.** Catalog format 4, and one more placement for each such pair.
 
-**Test.** `TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups`.
+**Tests.** `TestRestoreRebuildsSegmentThatIsSplitBetweenTwoGroups` and `TestRestoreRebuildsSegmentThatIsSplitBetweenTwoDrainingGroups`.

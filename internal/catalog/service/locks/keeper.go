@@ -2,7 +2,6 @@ package locks
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,20 +14,21 @@ import (
 
 // A keeper is a server that stores a copy of the lock log. A change is acknowledged once two thirds of the keepers have it, and a restored
 // catalog asks three fifths. So of 75 keepers, at least 20 are in both sets, and an entry counts if minCopyCount servers have it.
-const (
-	minKeeperCount = 75
-	// minCopyCount keeps 6 lying servers from forging a lock, and leaves room for 13 keepers that lie or have lost their disks.
-	minCopyCount = 7
-)
+//
+// Each set of the arbiter record has its keepers, and both rules hold for each set. The record drops its outgoing set only once the
+// keepers of the other have the log. So the record that a restored catalog takes from the servers names a set that has every change.
 
-func countWriteQuorum(keeperCount int) int { return (2*keeperCount + 2) / 3 }
+// minCopyCount keeps 6 lying servers from forging a lock, and leaves room for 13 keepers that lie or have lost their disks.
+const minCopyCount = 7
 
-func countSurveyQuorum(keeperCount int) int { return (3*keeperCount + 4) / 5 }
+func countSurveyQuorum(keeperCount int) int { return max(minCopyCount, (3*keeperCount+4)/5) }
 
-// listKeepers returns the same number of each group's highest slots, which are the last to coordinate.
-func listKeepers(config *topology.Config) []topology.ServerID {
-	slotCount := (minKeeperCount + len(config.Groups) - 1) / len(config.Groups)
-	return slices.DeleteFunc(config.ListServers(), func(server topology.ServerID) bool { return int(server.Slot) < config.Shape.GroupSize-slotCount })
+// listKeeperSets returns the keepers of each set of arbiters.
+func listKeeperSets(config *topology.Config, arbiters *topology.Arbiters) (sets [][]topology.ServerID) {
+	for _, groups := range arbiters.ListSets() {
+		sets = append(sets, config.ListLockKeepers(groups))
+	}
+	return sets
 }
 
 // Only servers may call these.

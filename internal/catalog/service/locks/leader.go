@@ -39,6 +39,8 @@ type Options struct {
 	ReadState  func(query func(*queries.View)) error
 	Propose    func(context.Context, *commands.Command) (*commands.Result, error)
 	ListVoters func() []topology.ServerID
+	// IsInherited reports whether an arbiter record is nil or of an earlier catalog, so that the servers may have a newer one.
+	IsInherited func(*topology.Arbiters) bool
 	// ReadWallClock is the only source of dates.
 	ReadWallClock func() time.Time
 }

@@ -1,6 +1,7 @@
 package locks
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -21,6 +22,8 @@ const (
 	// acknowledgementTimeout is how long a mutation waits for the keepers.
 	acknowledgementTimeout = 5 * time.Second
 )
+
+var errNoArbiters = errcode.New(errcode.Unavailable, "the restored catalog has not yet taken the arbiter record from the servers")
 
 // replication is what the leader knows of the keepers during one term.
 type replication struct {
@@ -49,7 +52,11 @@ func (l *Leader) updateKeepers(r *replication) (uint64, error) {
 	if err := l.ReadState(func(view *queries.View) { logState = view.GetLockLogState() }); err != nil || logState.LastSequence == 0 {
 		return 0, err
 	}
-	keepers := listKeepers(l.Credentials.GetConfig())
+	summary := l.GetSummary()
+	if summary == nil || summary.Map.Arbiters == nil {
+		return 0, errNoArbiters
+	}
+	keepers := slices.Concat(listKeeperSets(l.Credentials.GetConfig(), summary.Map.Arbiters)...)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.ctx.Err(); err != nil {
@@ -96,37 +103,59 @@ func (l *Leader) runKeeperCalls(ctx context.Context, r *replication, server topo
 	}
 }
 
-// watchCopies returns nil if a write quorum of keepers has sequence, and otherwise a channel that is closed at the next progress.
-func (r *replication) watchCopies(sequence uint64) <-chan struct{} {
+// watchCopies returns nil if a write quorum of each of sets has sequence, and otherwise a channel that is closed at the next progress.
+func (r *replication) watchCopies(sequence uint64, sets [][]topology.ServerID) <-chan struct{} {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	copyCount := 0
-	for _, progress := range r.keepers {
-		if progress.copiedSequence >= sequence {
-			copyCount++
+	for _, keepers := range sets {
+		copyCount := 0
+		for _, server := range keepers {
+			if progress := r.keepers[server]; progress != nil && progress.copiedSequence >= sequence {
+				copyCount++
+			}
+		}
+		if copyCount < max(minCopyCount, topology.CountLockWriteQuorum(len(keepers))) {
+			return r.progressed
 		}
 	}
-	if copyCount >= max(minCopyCount, countWriteQuorum(len(r.keepers))) {
-		return nil
-	}
-	return r.progressed
+	return nil
 }
 
 // WaitForCopies returns nil once every change of a lock that this server has applied would outlast a restore.
 func (l *Leader) WaitForCopies(ctx context.Context) error {
+	if !l.waitForKeepers(ctx, nil) {
+		return errcode.New(errcode.OutcomeUnknown, "the lock is in force, but fewer than two thirds of the servers have stored it, so a restore of the catalog could lose it")
+	}
+	return nil
+}
+
+// PrepareArbiterChange reports whether next may replace the arbiter record current without the loss of a lock at a restore.
+func (l *Leader) PrepareArbiterChange(ctx context.Context, current, next *topology.Arbiters) bool {
+	return l.IsInherited(current) || next.OutgoingGroups != nil || l.waitForKeepers(ctx, next)
+}
+
+// waitForKeepers reports whether the keepers of arbiters, or of the catalog's record if that is nil, have copied the present log in time.
+func (l *Leader) waitForKeepers(ctx context.Context, arbiters *topology.Arbiters) bool {
 	ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
 	defer cancel()
-	if r := l.replication.Load(); r != nil {
-		for sequence, err := l.updateKeepers(r); err == nil; err = ctx.Err() {
-			progressed := r.watchCopies(sequence)
-			if progressed == nil {
-				return nil
-			}
-			select {
-			case <-progressed:
-			case <-ctx.Done():
-			}
+	r := l.replication.Load()
+	if r == nil {
+		return false
+	}
+	sequence, err := l.updateKeepers(r)
+	if err != nil || sequence == 0 {
+		return err == nil
+	}
+	for summary := l.GetSummary(); summary != nil; summary = l.GetSummary() {
+		progressed := r.watchCopies(sequence, listKeeperSets(l.Credentials.GetConfig(), cmp.Or(arbiters, summary.Map.Arbiters)))
+		if progressed == nil {
+			return true
+		}
+		select {
+		case <-progressed:
+		case <-ctx.Done():
+			return false
 		}
 	}
-	return errcode.New(errcode.OutcomeUnknown, "the lock is in force, but fewer than two thirds of the servers have stored it, so a restore of the catalog could lose it")
+	return false
 }

@@ -3,6 +3,8 @@ package locks
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,8 +21,8 @@ import (
 const (
 	// surveyTimeout covers a page from every keeper on the leader's link. A keeper's first answer follows a scan of its file.
 	surveyTimeout = 30 * time.Second
-	// surveyGracePeriod is how long a survey that has its quorum waits for the other servers.
-	surveyGracePeriod = 200 * time.Millisecond
+	// surveyPollInterval is the time between two reads of a state for which the survey waits.
+	surveyPollInterval = 200 * time.Millisecond
 	// sequenceGap exceeds the entries of a lost history that too few servers have copied.
 	sequenceGap = 1 << 32
 )
@@ -32,8 +34,11 @@ func (l *Leader) runSurvey(ctx context.Context) error {
 		if err := l.ReadState(func(view *queries.View) { logState = view.GetLockLogState() }); err != nil || !logState.NeedsSurvey {
 			return err
 		}
-		config := l.Credentials.GetConfig()
-		pages, through, err := l.fetchCopies(ctx, config, logState.MergedSequence)
+		arbiters, err := l.waitForArbiters(ctx)
+		if err != nil {
+			return err
+		}
+		pages, through, err := l.fetchCopies(ctx, listKeeperSets(l.Credentials.GetConfig(), arbiters), logState.MergedSequence)
 		if err != nil {
 			return err
 		}
@@ -44,7 +49,7 @@ func (l *Leader) runSurvey(ctx context.Context) error {
 		// Without the time, every lock would count as active.
 		summary := l.GetSummary()
 		for ; summary == nil || l.GetConfirmedTime() == 0; summary = l.GetSummary() {
-			if err := wait.Sleep(ctx, surveyGracePeriod); err != nil {
+			if err := wait.Sleep(ctx, surveyPollInterval); err != nil {
 				return err
 			}
 		}
@@ -76,18 +81,30 @@ func (l *Leader) CheckBackup() error {
 	return nil
 }
 
-// fetchCopies asks every server, because one may have been a keeper in a smaller cluster. A quorum of keepers has answered for all
-// sequences above after up to through.
-func (l *Leader) fetchCopies(ctx context.Context, config *topology.Config, after uint64) (pages []*copiedPage, through uint64, err error) {
+// waitForArbiters returns the catalog's own arbiter record. That of the backup may name keepers that have since been replaced.
+func (l *Leader) waitForArbiters(ctx context.Context) (*topology.Arbiters, error) {
+	for {
+		if summary := l.GetSummary(); summary != nil && !l.IsInherited(summary.Map.Arbiters) {
+			return summary.Map.Arbiters, nil
+		}
+		if err := wait.Sleep(ctx, surveyPollInterval); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// fetchCopies asks every server, because a former keeper may have what a keeper has lost with its disk. It returns once a quorum of each
+// of sets has answered, and every server that is up has answered or failed. The pages cover the sequences above after up to through.
+func (l *Leader) fetchCopies(ctx context.Context, sets [][]topology.ServerID, after uint64) (pages []*copiedPage, through uint64, err error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	type answer struct {
 		server topology.ServerID
 		copied *copiedPage
 	}
-	servers, keepers := config.ListServers(), listKeepers(config)
-	answers, quorum := make(chan answer, len(servers)), countSurveyQuorum(len(keepers))
-	for _, server := range servers {
+	pending := slices.Clone(l.Credentials.GetConfig().ListServers())
+	answers := make(chan answer, len(pending))
+	for _, server := range pending {
 		go func() {
 			copied, err := readLogCopy.Call(ctx, l.Client, server, &after)
 			if err != nil || copied.Page.Through <= after {
@@ -96,22 +113,52 @@ func (l *Leader) fetchCopies(ctx context.Context, config *topology.Config, after
 			answers <- answer{server, copied}
 		}()
 	}
-	var ends []uint64
-	for range servers {
-		received := <-answers
-		if received.copied == nil {
+	copies := map[topology.ServerID]*copiedPage{}
+	for {
+		select {
+		case received := <-answers:
+			pending = slices.DeleteFunc(pending, func(server topology.ServerID) bool { return server == received.server })
+			if received.copied != nil {
+				copies[received.server] = received.copied
+			}
+		case <-time.After(surveyPollInterval): // The map may now say that a pending server is down.
+		}
+		if slices.ContainsFunc(pending, l.isServerUp) {
 			continue
 		}
-		if pages = append(pages, received.copied); slices.Contains(keepers, received.server) {
-			if ends = append(ends, received.copied.Page.Through); len(ends) == quorum {
-				defer time.AfterFunc(surveyGracePeriod, cancel).Stop()
-			}
+		through, err = findCoveredEnd(copies, sets)
+		if err == nil || len(pending) == 0 {
+			return slices.Collect(maps.Values(copies)), through, err
 		}
 	}
-	if len(ends) < quorum {
-		return nil, 0, errcode.New(errcode.Unavailable, "%d of %d keepers have answered; expected at least %d", len(ends), len(keepers), quorum)
+}
+
+func (l *Leader) isServerUp(server topology.ServerID) bool {
+	summary := l.GetSummary()
+	return summary != nil && summary.Map.GetServer(server).Up
+}
+
+// findCoveredEnd returns the highest sequence that the pages of a quorum of each of sets reach, and all other pages but those of 6 liars.
+func findCoveredEnd(copies map[topology.ServerID]*copiedPage, sets [][]topology.ServerID) (uint64, error) {
+	through := uint64(math.MaxUint64)
+	for _, keepers := range sets {
+		var ends []uint64
+		for _, server := range keepers {
+			if copies[server] != nil {
+				ends = append(ends, copies[server].Page.Through)
+			}
+		}
+		quorum := countSurveyQuorum(len(keepers))
+		if len(ends) < quorum {
+			return 0, errcode.New(errcode.Unavailable, "%d of %d keepers have answered; expected at least %d", len(ends), len(keepers), quorum)
+		}
+		through = min(through, selectHighest(ends, quorum))
 	}
-	return pages, selectHighest(ends, quorum), nil
+	var allEnds []uint64
+	for _, copied := range copies {
+		allEnds = append(allEnds, copied.Page.Through)
+	}
+	return min(through, selectHighest(allEnds, len(allEnds)-minCopyCount+1)), nil
 }
 
 // selectHighest returns the highest number that count of values reach.

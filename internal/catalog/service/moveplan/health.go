@@ -28,6 +28,8 @@ type Tracker struct {
 	groups map[topology.GroupID]*groupHealth
 	// sizes holds the bytes that each placement needs on one server.
 	sizes map[topology.PlacementID]int64
+	// hasUnconfirmedSegments is that of SetUnconfirmedPlacements.
+	hasUnconfirmedSegments map[topology.PlacementID]bool
 }
 
 // UpdateGroups must precede every other use of t with summary.

@@ -86,7 +86,7 @@ func (p *planner) planEvacuation(gracePeriod time.Duration) *commands.PlacementC
 		for zone, group := range placement.Groups {
 			groupState := p.Map.FindGroup(group).State
 			isLost := groupState == topology.GroupActive && p.isLost(group, p.now, gracePeriod)
-			if !isLost && groupState != topology.GroupDraining {
+			if !isLost && (groupState != topology.GroupDraining || p.isMergeTarget(placement, zone)) {
 				continue
 			}
 			receivers := p.receivers[zone]
@@ -103,6 +103,15 @@ func (p *planner) planEvacuation(gracePeriod time.Duration) *commands.PlacementC
 		}
 	}
 	return nil
+}
+
+// isMergeTarget reports whether unconfirmed segments move to destination from another draining group of zone. After a restore, only the
+// union of both groups may have their rank, and no repair on a third group would read that.
+func (p *planner) isMergeTarget(destination topology.Placement, zone int) bool {
+	return slices.ContainsFunc(p.listSources(destination), func(source topology.Placement) bool {
+		group := source.Groups[zone]
+		return p.hasUnconfirmedSegments[source.ID] && group != destination.Groups[zone] && p.Map.FindGroup(group).State == topology.GroupDraining
+	})
 }
 
 // listSources returns destination and the placements that move to it.

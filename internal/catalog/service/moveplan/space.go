@@ -119,3 +119,8 @@ func (p *planner) isNearlyFull(group topology.GroupID) bool {
 func (p *planner) hasRoom(group topology.GroupID) bool {
 	return !p.lacksSpace(group) && p.groups[group].RoomBytes >= 0
 }
+
+// SetUnconfirmedPlacements takes the placements with segments whose shares a restored catalog has looked for in vain.
+func (t *Tracker) SetUnconfirmedPlacements(hasUnconfirmedSegments map[topology.PlacementID]bool) {
+	t.hasUnconfirmedSegments = hasUnconfirmedSegments
+}

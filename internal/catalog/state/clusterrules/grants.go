@@ -137,6 +137,10 @@ func (t *Rules) revokeRecord(record *catalog.GrantRecord) {
 	revoked := &record.Signed.Grant
 	revocation := revoked.GetRevocation()
 	record.RevocationSequence = t.AllocateSequence()
+	// The sender of an explicit revocation stores it on the servers. The map makes them copy any other, so that it outlasts a restore.
+	if t.HasFormat6() && (t.Request == nil || t.Request.Mutation.RevokeGrant == nil) {
+		t.EditCluster().Map.RevocationSequence = record.RevocationSequence
+	}
 	t.StoreRecord(schema.MakeGrantKey(revoked.Bucket, revocation.ID), record)
 	t.StoreRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence), &revocation)
 	t.DeleteRecord(schema.MakeRecipientGrantKey(revoked))

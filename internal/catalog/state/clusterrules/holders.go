@@ -57,6 +57,16 @@ func (t *Rules) storeHolder(server, machine topology.ServerID, disk topology.Dis
 	t.AppendAudit(catalog.AuditChangeHolder, "", "", fmt.Sprintf("server=%s machine=%s", server, machine))
 }
 
+// ReturnSlotsToPrimaries follows a restore whose backup says that spares serve some of voters. The primaries run the catalog, and a
+// message for a server goes to its holder, so the catalog would lose these voters, and with them perhaps its quorum.
+func (t *Rules) ReturnSlotsToPrimaries(voters []topology.ServerID) {
+	for _, voter := range voters {
+		if t.Cluster.Map.FindGroup(voter.Group) != nil && t.Cluster.Map.GetHolder(voter).IsSpare() {
+			t.storeHolder(voter, voter, 0)
+		}
+	}
+}
+
 // dropRemovedSpares returns the slots of the spares that next lacks to their primaries.
 func (t *Rules) dropRemovedSpares(next *topology.Config) {
 	for _, id := range t.Config.ListSpares() {

@@ -80,6 +80,8 @@ type Initialization struct {
 	// FormatVersion is the leader's. The log decides when the state is upgraded, so that a replay
 	// of older entries gives the same records on every release.
 	FormatVersion int `cbor:",omitempty"`
+	// Voters are those of the leader's consensus cluster. It needs format 6.
+	Voters []topology.ServerID `cbor:",omitempty"`
 }
 
 // NewInitializeCommand returns the command that carries initialization.

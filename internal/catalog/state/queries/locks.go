@@ -1,8 +1,13 @@
 package queries
 
 import (
+	"slices"
+
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -57,4 +62,36 @@ func (v *View) SelectUsable(object *schema.ObjectRecord, use objectlock.Use) *sc
 func (v *View) hasFormat6() bool {
 	v.isFormat6Known = v.isFormat6Known || v.GetCluster().Map.HasFormat6()
 	return v.isFormat6Known
+}
+
+// ListSegmentsToLock returns the segments of the version whose lock request would add or prolong, and the placements of the
+// unconfirmed ones. It returns none for a request that does neither.
+func (v *View) ListSegmentsToLock(request *catalog.SetLockRequest) (statements []keyrenewal.Statement, unconfirmed map[topology.PlacementID]bool) {
+	object := v.FindObject(request.Bucket, request.Key)
+	if request.Version != nil {
+		var entry *schema.HistoryRecord
+		object, entry = v.ResolveVersion(request.Bucket, request.Key, *request.Version)
+		if object == nil && entry != nil {
+			object = entry.Object
+		}
+	}
+	if object == nil {
+		return nil, nil
+	}
+	change := request.Change
+	addsHold := change.HasLegalHold != nil && *change.HasLegalHold && !object.Lock.HasLegalHold
+	addsRetention := change.Retention != nil && (change.Retention.Until > object.Lock.Until ||
+		change.Retention.Mode == objectlock.Compliance && object.Lock.Mode != objectlock.Compliance)
+	if !addsHold && !addsRetention {
+		return nil, nil
+	}
+	ids := slices.AppendSeq([]segment.ID{object.Head}, v.ScanListedSegments(object.PartList))
+	unconfirmed = map[topology.PlacementID]bool{}
+	for _, id := range ids {
+		if record := v.RequireSegment(id); v.IsUnconfirmed(record) {
+			unconfirmed[record.Record.Placement] = true
+		}
+	}
+	statements, _ = v.GetDecisions(ids)
+	return statements, unconfirmed
 }
