@@ -5,23 +5,28 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
-	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
+	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-func TestRestoreIsAGapAndLosesOnlyTheTagsThatChanged(t *testing.T) {
+func TestRestoreIsAGapAndReportsLostTags(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{Retention: 5 * time.Second}, func(t *testing.T, f *fixture) {
 		find := []string{"find", bucket, "--tag", "patient=17", "--index", t.TempDir(), "--timeout", "3s"}
 		f.runCommand(0, "put", "-", bucket+"/unchanged", "--tag", "patient=17")
 		f.runCommand(0, "put", "-", bucket+"/untagged", "--tag", "patient=18")
+		version, err := f.Session.Catalog.Lookup(f.Context(), bucket, "untagged")
+		require.NoError(t, err)
 		file := f.writeBackup()
-		// This changes no share until the retention ends, so only its delete mark can block the bucket.
+		// This changes no share, so only its delete mark can block the bucket.
 		f.runCommand(0, "tag", "replace", bucket+"/untagged")
+		// Release 0.5.0 erased replaced tags.
+		for _, server := range f.GetConfig().ListServers() {
+			require.NoError(t, f.GetServer(server).Store.Erase(store.Erasure{Dead: []segment.ID{version.Tags.Descriptor.ComputeID()}}))
+		}
 		require.Equal(t, bucket+"/unchanged\n", f.runCommand(0, find...))
 		words := strings.Fields(f.runCommand(0, "watch", "--no-follow", bucket))
 		watch := []string{"watch", "--no-follow", bucket, "--after", words[len(words)-1], "--timeout", "3s"}
@@ -44,20 +49,23 @@ func TestRestoreIsAGapAndLosesOnlyTheTagsThatChanged(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestoreLosesChangedTags(t *testing.T) {
+func TestRestoreKeepsTheTagsOfTheBackup(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{Retention: 5 * time.Second}, func(t *testing.T, f *fixture) {
-		f.runCommand(0, "put", "-", bucket+"/retagged", "--tag", "patient=17")
+		keys := []string{"retagged", "moved"}
+		for _, key := range keys {
+			f.runCommand(0, "put", "-", bucket+"/"+key, "--tag", "patient=17")
+		}
 		file := f.writeBackup()
 		f.runCommand(0, "tag", "set", bucket+"/retagged", "consent=GRU")
+		f.runCommand(0, "tag", "set", bucket+"/retagged", "consent=HMB")
+		f.runCommand(0, "mv", bucket+"/moved", bucket+"/renamed")
 		time.Sleep(15 * time.Second)
 		f.restoreBackup(file)
 		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
-		f.runCommand(0, "get", bucket+"/retagged", "-")
-
-		client := clienttest.Open(t, f.Cluster, coset.Options{Timeout: 3 * time.Second})
-		tags, _, err := client.GetTags(t.Context(), bucket, "retagged", coset.VersionID{})
-		knownbug.ExpectFailure(t, func(t assert.TestingT) {
-			assert.Equal(t, "17", tags["patient"], "the tag from before and after the backup is lost: %v", err)
-		})
+		for _, key := range keys {
+			tags, _, err := f.client.GetTags(t.Context(), bucket, key, coset.VersionID{})
+			require.NoError(t, err)
+			require.Equal(t, coset.Tags{"patient": "17"}, tags)
+		}
 	})
 }

@@ -49,3 +49,25 @@ func TestDeleteAfterRestoreErasesNothingUntilTheRelease(t *testing.T) {
 		f.waitUntil("the servers have erased the shares", func() bool { return f.countHeldShares(clustertest.AllServers) == 0 })
 	})
 }
+
+func TestRestoreKeepsEveryRenamedFileUnderOneOfItsNames(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
+		f.putObjects("encoded", "copied")
+		// The head of a copy is no source, so nothing else keeps it.
+		f.runCommand(0, "mv", bucket+"/copied", bucket+"/first")
+		file := f.writeBackup()
+		f.runCommand(0, "bucket", "create", "archive")
+		f.runCommand(0, "mv", bucket+"/encoded", "archive/second")
+		f.runCommand(0, "mv", "archive/second", "archive/third")
+		f.runCommand(0, "cp", bucket+"/first", bucket+"/second")
+		f.runCommand(0, "rm", bucket+"/first")
+		time.Sleep(15 * time.Second)
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "release-lost-shares", "--confirm")
+		time.Sleep(15 * time.Second)
+		require.Equal(t, string(f.contents["encoded"]), f.runCommand(0, "get", "archive/third", "-"))
+		require.NotContains(t, f.runCommand(0, "ls", "archive"), "second")
+		require.Equal(t, string(f.contents["copied"]), f.runCommand(0, "get", bucket+"/first", "-"))
+		require.Contains(t, f.runCommand(1, "rm", "--purge", bucket+"/encoded"), "archive/third")
+	})
+}

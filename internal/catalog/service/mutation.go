@@ -108,7 +108,7 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err == nil {
 		err = s.markDelete(mutation, result)
 	}
-	if err == nil && mutation.AcknowledgesLocks(&result.MutationResult) {
+	if err == nil && (mutation.AcknowledgesLocks(&result.MutationResult) || result.MayHaveLoggedLockedVersion) {
 		err = s.locks.WaitForCopies(ctx)
 	}
 	switch errcode.GetCode(err) {

@@ -17,6 +17,7 @@ type execution struct{ objectrules.Rules }
 
 // storeChanges writes the records that the transaction keeps in memory.
 func (t *execution) storeChanges() {
+	t.LogChangedVersions()
 	t.StorePlacementHistories()
 	t.CachedCounters.Flush(t.WriteValue)
 	if t.IsClusterEdited {
@@ -89,6 +90,7 @@ func (t *execution) executeOnce() {
 		return
 	}
 	if t.LoadRecord(key, &t.Result.MutationResult) {
+		t.Result.MayHaveLoggedLockedVersion = t.MayChangeLockedVersions(mutation)
 		return
 	}
 	t.Result.KeepsBackedUpVersions = true

@@ -81,6 +81,8 @@ type harness struct {
 	lastNonce  uint64
 	// confirmedTime is that of every command.
 	confirmedTime objectlock.Time
+	// timeOffset plus the length of log is the time of the next command.
+	timeOffset catalog.Timestamp
 }
 
 func newHarness(t testing.TB) *harness {
@@ -99,7 +101,7 @@ func newHarness(t testing.TB) *harness {
 }
 
 func (h *harness) applyCommand(command *commands.Command) *commands.Result {
-	command.Time, command.ConfirmedTime = catalog.Timestamp(len(h.log)), h.confirmedTime
+	command.Time, command.ConfirmedTime = h.timeOffset+catalog.Timestamp(len(h.log)), h.confirmedTime
 	h.log = append(h.log, codec.Marshal(command))
 	return h.applyBatch(h.log[len(h.log)-1])
 }

@@ -138,6 +138,46 @@ func TestRestoredVersionTakesItsSourcesFromTheUnfinishedUpload(t *testing.T) {
 	}
 }
 
+func TestRestoreRepeatsWhatHasEndedALockedVersion(t *testing.T) {
+	h := newLockHarness(t)
+	h.commitKey("in-the-backup", 1)
+	backup := h.log
+	copied := copiedLockLog{}
+	runStep := func(step func()) {
+		step()
+		h.copyLockLog(copied)
+	}
+	for _, key := range []string{"in-the-backup", "deleted", "overwritten", "undeleted", "destroyed"} {
+		if h.FindObject(testBucket, key) == nil {
+			h.commitKey(key, 1)
+		}
+		runStep(func() { h.setLegalHold(key, nil, true) })
+	}
+	undeletedID := catalog.GetTag(h.FindObject(testBucket, "undeleted").Head)
+	destroyedID := catalog.GetTag(h.FindObject(testBucket, "destroyed").Head)
+	runStep(func() { h.commitKey("overwritten", 1) })
+	runStep(func() {
+		result := h.requireCode(errcode.OK, makeDelete("in-the-backup", "deleted", "overwritten", "undeleted"))
+		require.True(t, result.MayHaveLoggedLockedVersion, "the leader must wait for the keepers")
+	})
+	runStep(func() {
+		h.requireCode(errcode.OK, catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "undeleted", Version: undeletedID}})
+	})
+	runStep(func() { h.setLegalHold("destroyed", nil, false) })
+	runStep(func() { h.requireCode(errcode.OK, makeVersionDelete("destroyed", destroyedID)) })
+
+	// The second restore also repeats what the first has logged.
+	for range 2 {
+		h.restoreLog(backup)
+		runStep(func() { h.mergeLocks(copied) })
+		for _, key := range []string{"in-the-backup", "deleted", "overwritten", "destroyed"} {
+			require.Nil(t, h.FindObject(testBucket, key), key)
+		}
+		require.Nil(t, h.findVersionRecord("destroyed", destroyedID))
+		require.True(t, h.FindObject(testBucket, "undeleted").Lock.HasLegalHold)
+	}
+}
+
 // restoreAbandonedBackup runs change, restores the state from before it, runs lock, and restores the state from after change.
 func (h *harness) restoreAbandonedBackup(change, lock func()) {
 	h.mergeLocks(h.startAbandonedBackup(change, lock))

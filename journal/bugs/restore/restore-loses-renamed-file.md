@@ -9,6 +9,6 @@
 **Fix.** The head of a moved version lives as long as its sources, unless its key is purged within the retention. The restore gives the old name.
 
 **Cost.** Each rename keeps one head, for which no quota is charged, and at most 1,000 per file. That head still has the metadata that a move has replaced.
-A copy that is followed by a delete, as in S3, is a delete: its head dies.
+A copy that is followed by a delete, as in S3, [was fixed later](restore-loses-encoded-move.md).
 
 **Test.** `TestMovedHeadsLiveAsLongAsTheirSources`.

@@ -124,7 +124,7 @@ func (r *replication) watchCopies(sequence uint64, sets [][]topology.ServerID) <
 // WaitForCopies returns nil once every change of a lock that this server has applied would outlast a restore.
 func (l *Leader) WaitForCopies(ctx context.Context) error {
 	if !l.waitForKeepers(ctx, nil) {
-		return errcode.New(errcode.OutcomeUnknown, "the lock is in force, but fewer than two thirds of the servers have stored it, so a restore of the catalog could lose it")
+		return errcode.New(errcode.OutcomeUnknown, "the change is in force, but fewer than two thirds of the servers have stored it, so a restore of the catalog could lose it")
 	}
 	return nil
 }

@@ -9,4 +9,6 @@ type Result struct {
 	HasBacklog bool
 	// KeepsBackedUpVersions means that the request was executed now, and has removed no current version that a backup may have.
 	KeepsBackedUpVersions bool
+	// MayHaveLoggedLockedVersion means that the request may have added a change of a version with a lock to the lock log.
+	MayHaveLoggedLockedVersion bool
 }

@@ -25,3 +25,6 @@ func (t *Rules) mayBeBackedUp(createdAt catalog.Timestamp) bool {
 	}
 	return createdAt <= t.Counters.BackedUpUntil
 }
+
+// mayHaveBackup reports whether any backup may exist.
+func (t *Rules) mayHaveBackup() bool { return t.mayBeBackedUp(0) }

@@ -100,6 +100,10 @@ func (c *preparedCopy) listReleasedCharges(bucket *schema.BucketRecord) []schema
 // storeCopy makes object a user of the original's sources, and deletes the original of a move. The caller stores bucket.
 func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *schema.ObjectRecord) {
 	from := c.request.Original
+	// A restore repeats the deletion of a logged original, and so needs the copy.
+	if c.original.LockSequence != 0 {
+		t.markLoggedCopy(object)
+	}
 	if len(c.references) > 0 {
 		object.PartList = c.references[0].PartList
 	} else {

@@ -162,6 +162,12 @@ func (t *Rules) storeWrittenSource(bucket *schema.BucketRecord, key string, obje
 		t.addCopySetName(member.OwnSet, bucket.Name, key)
 	}
 	t.storeCopyMember(id, member)
+	if copied != nil {
+		t.recordEncodedCopy(object, copied.Source)
+	}
+	if t.Request == nil {
+		return
+	}
 	if movedKey, isMove := t.Request.Mutation.GetMovedKey(); isMove {
 		t.deleteObject(bucket, catalog.DeleteTarget{Key: movedKey})
 	}

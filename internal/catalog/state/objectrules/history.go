@@ -38,6 +38,7 @@ func (t *Rules) removeHistoryEntry(bucket *schema.BucketRecord, entry *schema.Hi
 		t.DeleteRecord(schema.MakeVersionIDKey(bucket.Name, entry.Key, id))
 	}
 	t.countHistoryEntry(bucket, entry, -1)
+	t.markVersionChanged(bucket.Name, entry.Key, entry.Object, true)
 }
 
 func (t *Rules) countHistoryEntry(bucket *schema.BucketRecord, entry *schema.HistoryRecord, sign int64) {
@@ -61,6 +62,7 @@ func (t *Rules) destroyHistoryEntry(bucket *schema.BucketRecord, entry *schema.H
 func (t *Rules) keepObject(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
 	t.countObject(bucket, object, -1)
 	t.addHistoryEntry(bucket, &schema.HistoryRecord{Key: key, Object: object})
+	t.markVersionChanged(bucket.Name, key, object, false)
 }
 
 // releaseNullVersion frees catalog.NullVersion for a write or delete in a suspended bucket. S3 destroys a kept null version

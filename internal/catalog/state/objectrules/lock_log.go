@@ -7,10 +7,12 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // Every change of a lock adds an entry to the lock log. Servers copy it before the change is acknowledged, so that it outlasts a restore.
+// From format 6 on, so does every other change of such a version, and a copy without which a restore could lose a renamed file.
 
 // replacedEntryLifetime keeps a replaced entry for the servers that are still copying it, and may not get its replacement.
 const replacedEntryLifetime = 10 * time.Minute
@@ -20,6 +22,9 @@ func (t *Rules) appendLockRecord(bucket *schema.BucketRecord, record *schema.Loc
 	logState := t.GetLockLogState()
 	logState.LastSequence = max(logState.LastSequence, logState.SkippedSequence) + 1
 	record.Bucket, record.IsWriteOnce = bucket.Name, bucket.IsWriteOnce
+	if !bucket.HasLocks {
+		record.Versioning = &bucket.Versioning
+	}
 	t.StoreRecord(schema.LockLogStateKey, &logState)
 	t.StoreRecord(schema.MakeKey(schema.TableLockLog, logState.LastSequence), codec.Marshal(record))
 	if replacedSequence != 0 {
@@ -42,10 +47,16 @@ func (t *Rules) logLockSettings(bucket *schema.BucketRecord) {
 }
 
 // logLock sets bucket.HasLocks. It needs the part list and the references of object. The caller stores bucket and object.
-func (t *Rules) logLock(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord) {
+func (t *Rules) logLock(bucket *schema.BucketRecord, entry *schema.HistoryRecord) {
 	bucket.HasLocks = true
+	t.logVersion(bucket, entry, false)
+}
+
+// logVersion appends the version in entry, which has a Sequence unless it is current. The caller stores entry.
+func (t *Rules) logVersion(bucket *schema.BucketRecord, entry *schema.HistoryRecord, wasKept bool) {
+	object := entry.Object
 	head := t.RequireSegment(object.Head)
-	record := &schema.LockRecord{Key: key, Object: object, Segments: []schema.LoggedSegment{{Record: head.Record, ShareLength: head.ShareLength}}}
+	record := &schema.LockRecord{Key: entry.Key, Object: object, Segments: []schema.LoggedSegment{{Record: head.Record, ShareLength: head.ShareLength}}}
 	if object.PartList != 0 {
 		for partKey, part := range queries.ScanAfter[schema.PartRecord](&t.View, schema.TablePart, object.PartList, 0) {
 			source := t.RequireSegment(part.ID)
@@ -59,7 +70,118 @@ func (t *Rules) logLock(bucket *schema.BucketRecord, key string, object *schema.
 			}
 		}
 	}
+	if t.HasFormat6() {
+		record.Source = t.copySources[object.Head]
+		if object.HasTags() {
+			tags := t.RequireSegment(object.Tags)
+			record.Tags = &schema.LoggedSegment{Record: tags.Record, ShareLength: tags.ShareLength}
+		}
+		if entry.Sequence != 0 {
+			record.State = schema.VersionReplaced
+			record.ReplacedAt = entry.ReplacedAt
+		} else if wasKept {
+			record.State = schema.VersionReinstated
+		}
+	}
 	object.LockSequence = t.appendLockRecord(bucket, record, object.LockSequence)
+}
+
+// changedVersion is a version of the lock log that the command has written, retagged, replaced, reinstated or destroyed.
+type changedVersion struct {
+	bucket, key string
+	object      *schema.ObjectRecord
+	// wasKept means that the command has taken the version out of the history.
+	wasKept bool
+}
+
+// markLoggedCopy makes a restore keep object, a new version, from format 6 on.
+func (t *Rules) markLoggedCopy(object *schema.ObjectRecord) { object.IsLoggedCopy = t.HasFormat6() }
+
+// recordEncodedCopy follows the write of object with the bytes of source. A whole copy may be the first half of a rename.
+func (t *Rules) recordEncodedCopy(object *schema.ObjectRecord, source catalog.CopySource) {
+	if t.copySources == nil {
+		t.copySources = map[segment.ID]*catalog.CopySource{}
+	}
+	t.copySources[object.Head] = &source
+	if source.Size == object.Size && t.mayHaveBackup() {
+		t.markLoggedCopy(object)
+	}
+}
+
+// markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.
+func (t *Rules) markVersionChanged(bucket, key string, object *schema.ObjectRecord, wasKept bool) {
+	if object != nil && (object.LockSequence != 0 || object.IsLoggedCopy) && t.HasFormat6() {
+		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept})
+	}
+}
+
+// LogChangedVersions ends a command. It logs the state in which that has left each changed version, so that a restore does not bring
+// back one that was deleted. The current ones come first, so a restore finds the others replaced already, and adds no delete marker.
+func (t *Rules) LogChangedVersions() {
+	var versions []changedVersion
+	indexes := map[segment.ID]int{}
+	for _, changed := range t.changedVersions {
+		if index, exists := indexes[changed.object.Head]; exists {
+			changed.wasKept = changed.wasKept || versions[index].wasKept
+			versions[index] = changed
+		} else {
+			indexes[changed.object.Head] = len(versions)
+			versions = append(versions, changed)
+		}
+	}
+	var others []changedVersion
+	for _, changed := range versions {
+		if current := t.FindObject(changed.bucket, changed.key); current != nil && current.Head == changed.object.Head {
+			t.logChangedVersion(changed)
+		} else {
+			others = append(others, changed)
+		}
+	}
+	for _, changed := range others {
+		t.logChangedVersion(changed)
+	}
+}
+
+func (t *Rules) logChangedVersion(changed changedVersion) {
+	bucket, err := t.GetBucketRecord(changed.bucket)
+	if err != nil {
+		return
+	}
+	t.Result.MayHaveLoggedLockedVersion = t.Result.MayHaveLoggedLockedVersion || bucket.HasLocks
+	entry := t.findVersionEntry(bucket.Name, changed.key, new(catalog.GetTag(changed.object.Head)))
+	// After a rewrite, an alias of the old version selects the new one.
+	if entry == nil || entry.Object.Head != changed.object.Head {
+		record := &schema.LockRecord{Key: changed.key, Object: changed.object, State: schema.VersionDestroyed}
+		// A copy from before the version's first lock is not in the log, so a restore keeps its contents in this version, behind a marker.
+		lastSource := t.FindLastSource(changed.object.Head, changed.object.PartList)
+		if !changed.object.IsLoggedCopy && !t.isPurging && t.HasKeyWithPrefix(schema.MakeReferencePrefix(lastSource)) {
+			record.State = schema.VersionReplaced
+			record.ReplacedAt = t.Counters.Time
+		}
+		sequence := t.appendLockRecord(bucket, record, 0)
+		t.ScheduleTask(t.Counters.Clock+replacedEntryLifetime, &schema.Task{LockSequence: sequence})
+		return
+	}
+	t.logVersion(bucket, entry, changed.wasKept)
+	t.storeVersionEntry(bucket.Name, entry)
+}
+
+// storeVersionEntry stores a changed result of findVersionEntry.
+func (t *Rules) storeVersionEntry(bucket string, entry *schema.HistoryRecord) {
+	if entry.Sequence == 0 {
+		t.StoreRecord(schema.MakeObjectKey(bucket, entry.Key), entry.Object)
+	} else {
+		t.StoreRecord(schema.MakeHistoryKey(bucket, entry.Key, entry.Sequence), entry)
+	}
+}
+
+// MayChangeLockedVersions reports whether an earlier execution of mutation may have logged a version in a bucket with locks.
+func (t *Rules) MayChangeLockedVersions(mutation *catalog.Mutation) bool {
+	if !mutation.MayMeetLocks() && mutation.Undelete == nil && mutation.SetTags == nil {
+		return false
+	}
+	bucket, err := t.GetBucketRecord(mutation.DescribeAccess().Bucket)
+	return err == nil && bucket.HasLocks && t.HasFormat6()
 }
 
 // StartLockSurvey follows a restore. One of a backup from during a survey continues that.

@@ -29,7 +29,12 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 		if err != nil {
 			bucket = t.addBucket(&catalog.CreateBucketRequest{Name: record.Bucket, IsWriteOnce: record.IsWriteOnce})
 		}
-		if bucket.Versioning, bucket.HasLocks = catalog.VersioningEnabled, true; record.DefaultRetention != nil {
+		if record.Versioning == nil {
+			bucket.Versioning, bucket.HasLocks = catalog.VersioningEnabled, true
+		} else if bucket.Versioning == catalog.Unversioned {
+			bucket.Versioning = *record.Versioning
+		}
+		if record.DefaultRetention != nil {
 			bucket.DefaultRetention = *record.DefaultRetention
 			t.logLockSettings(bucket)
 		} else if !t.mergeVersion(bucket, &record) && !t.isUnlockedLater(survey.Records[index:]) {
@@ -57,31 +62,105 @@ func (t *Rules) isUnlockedLater(records []schema.LockRecord) bool {
 	return false
 }
 
-// mergeVersion leaves a missing version lost if its lock has ended. It returns false, and writes nothing, if the version conflicts with the
-// backup. The backup can have retired a locked version if it is from a history that an earlier restore has abandoned.
+// mergeVersion leaves a missing version lost if its lock has ended, unless it is a logged copy. It returns false, and writes nothing, if a
+// locked version conflicts with the backup. The backup can have retired that if it is from a history that an earlier restore has abandoned.
 func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord) bool {
-	id, lock := catalog.GetTag(record.Object.Head), record.Object.Lock
-	if t.findVersionEntry(bucket.Name, record.Key, &id) == nil {
-		if !lock.IsActive(t.ConfirmedTime) {
+	findEntry := func() *schema.HistoryRecord {
+		return t.findVersionEntry(bucket.Name, record.Key, new(catalog.GetTag(record.Object.Head)))
+	}
+	if findEntry() == nil {
+		isLocked := record.Object.Lock.IsActive(t.ConfirmedTime)
+		if len(record.Segments) == 0 || !isLocked && !t.isCopyInsertable(bucket, record) {
 			return true
 		}
 		if t.conflictsWithBackup(record) {
-			return false
+			return !isLocked
 		}
 		t.insertVersion(bucket, record)
 	}
-	entry := t.findVersionEntry(bucket.Name, record.Key, &id)
-	// The entry may be from another lost history than the backup's.
-	restored := entry.Object.Lock
-	if _, isPermitted := restored.ApplyChange(objectlock.Change{Retention: &lock.Retention, BypassesGovernance: true}, t.ConfirmedTime); !isPermitted {
-		lock.Retention = restored.Retention
+	if record.State == schema.VersionDestroyed {
+		t.mergeDestruction(bucket, findEntry(), record)
+		return true
 	}
-	if lock.IsWithdrawn = lock.IsWithdrawn || restored.IsWithdrawn; lock.IsWithdrawn {
+	t.mergePosition(bucket, findEntry(), record)
+	entry := findEntry()
+	t.mergeTags(bucket, entry, record)
+	if record.Versioning != nil {
+		t.storeVersionEntry(bucket.Name, entry)
+		t.markVersionChanged(bucket.Name, entry.Key, entry.Object, false)
+		return true
+	}
+	lock := t.mergeLock(entry.Object.Lock, record.Object.Lock)
+	if lock.IsWithdrawn {
 		t.addPurgeMarker(bucket, record.Key)
 	}
 	t.storeLock(bucket, entry, lock)
-	t.AppendAudit(catalog.AuditSetLock, bucket.Name, record.Key, fmt.Sprintf("%x %s, restored", id, lock))
+	t.AppendAudit(catalog.AuditSetLock, bucket.Name, record.Key, fmt.Sprintf("%x %s, restored", catalog.GetTag(record.Object.Head), lock))
 	return true
+}
+
+// isCopyInsertable reports whether the missing version of record is a logged copy for which its key has room.
+func (t *Rules) isCopyInsertable(bucket *schema.BucketRecord, record *schema.LockRecord) bool {
+	current := t.FindObject(bucket.Name, record.Key)
+	return record.Object.IsLoggedCopy && (current == nil || bucket.Versioning != catalog.Unversioned || current.ModifiedAt <= record.Object.ModifiedAt)
+}
+
+// mergeLock returns logged, except for what no change could have taken from restored. The two may be from different lost histories.
+func (t *Rules) mergeLock(restored, logged objectlock.Lock) objectlock.Lock {
+	if _, isPermitted := restored.ApplyChange(objectlock.Change{Retention: &logged.Retention, BypassesGovernance: true}, t.ConfirmedTime); !isPermitted {
+		logged.Retention = restored.Retention
+	}
+	logged.IsWithdrawn = logged.IsWithdrawn || restored.IsWithdrawn
+	return logged
+}
+
+// mergeDestruction destroys the version in entry again, unless its lock forbids that.
+func (t *Rules) mergeDestruction(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
+	entry.Object.Lock = t.mergeLock(entry.Object.Lock, record.Object.Lock)
+	if entry.Object.Head == record.Object.Head && t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
+		t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
+		t.promoteNewestVersion(bucket, entry.Key, entry)
+	}
+}
+
+// mergePosition repeats the replacement or the undelete of the version in entry, unless the backup has a later undelete. The log may
+// lack the version that replaced it, so a delete marker stands for that.
+func (t *Rules) mergePosition(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
+	object := entry.Object
+	isReinstatedByBackup := record.ReplacedAt <= t.Cluster.RestoredTo && record.Object.ChangedAt < object.ChangedAt
+	switch {
+	case record.State == schema.VersionReplaced && entry.Sequence == 0 && !isReinstatedByBackup:
+		t.keepObject(bucket, entry.Key, object)
+		t.removeCurrentObject(bucket, entry.Key, object)
+		t.addDeleteMarker(bucket, entry.Key)
+	case record.State == schema.VersionReinstated && entry.Sequence != 0 && record.Object.ModifiedAt >= object.ModifiedAt:
+		previous := t.FindObject(bucket.Name, entry.Key)
+		t.removeHistoryEntry(bucket, entry)
+		if previous != nil {
+			t.keepObject(bucket, entry.Key, previous)
+		}
+		object.IsVersioned = true
+		object.ModifiedAt = record.Object.ModifiedAt
+		t.recordCurrentVersion(bucket.Name, entry.Key, previous, object)
+		t.storeCurrentObject(bucket, changelog.Write, entry.Key, object)
+	}
+}
+
+// mergeTags gives the version in entry the logged tags if they are newer. Registered ones have an owner already. The caller stores entry.
+func (t *Rules) mergeTags(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
+	object, logged := entry.Object, record.Object
+	isNewer := logged.TagsSetAt > object.TagsSetAt || object.TagsSetAt == 0 && !object.HasTags()
+	if !isNewer || logged.HasTags() && (record.Tags == nil || t.FindSegment(logged.Tags) != nil) {
+		return
+	}
+	if object.HasTags() {
+		t.retireTagsAt(t.GetRetentionEnd(), bucket.Name, entry.Key, object)
+	}
+	if logged.HasTags() {
+		t.RestoreSegment(&record.Tags.Record, record.Tags.ShareLength)
+	}
+	object.Tags = logged.Tags
+	object.TagsSetAt = logged.TagsSetAt
 }
 
 // isReinserted reports whether due would erase a version that mergeVersion has inserted since its retirement.
@@ -94,15 +173,25 @@ func (t *Rules) isReinserted(due *schema.Task) bool {
 }
 
 // insertVersion adds a version that the backup lacks, without its tags and its lock. It is current unless the current one is newer.
+// In an unversioned bucket it must not be older.
 func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
 	logged, key := record.Object, record.Key
 	object := schema.NewObjectRecord(&record.Segments[0].Record)
 	object.Size, object.ModifiedAt, object.PartCount, object.Charges = logged.Size, logged.ModifiedAt, logged.PartCount, logged.Charges
-	object.IsVersioned, object.WriteDuration, object.HasManifest, object.Hint = true, logged.WriteDuration, logged.HasManifest, logged.Hint
+	object.WriteDuration, object.HasManifest, object.Hint = logged.WriteDuration, logged.HasManifest, logged.Hint
+	object.IsVersioned = bucket.Versioning != catalog.Unversioned
+	object.IsLoggedCopy = logged.IsLoggedCopy
 	for _, loggedSegment := range record.Segments {
 		t.RestoreSegment(&loggedSegment.Record, loggedSegment.ShareLength)
 	}
 	t.insertSources(bucket, record, object)
+	// A purge of the source's key must find the copy.
+	if record.Source != nil && t.FindCopyMember(getLastSource(record)) == nil {
+		source, err := t.prepareCopySource(*record.Source, nil)
+		if err == nil {
+			t.storeWrittenSource(bucket, key, object, nil, source)
+		}
+	}
 	t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, bucket.Name, key, object.Head))
 	keepVersion := func(kept *schema.ObjectRecord, replacedAt catalog.Timestamp) {
 		t.storeHistoryEntry(bucket, &schema.HistoryRecord{Key: key, Object: kept, Sequence: t.AllocateSequence(), KeptAt: t.Counters.Clock, ReplacedAt: replacedAt})
@@ -111,9 +200,12 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	if previous != nil && previous.ModifiedAt > object.ModifiedAt {
 		keepVersion(object, previous.ModifiedAt)
 		return
+	} else if previous != nil && !object.IsVersioned {
+		t.retireObject(bucket, key, previous)
 	} else if previous != nil {
 		t.countObject(bucket, previous, -1)
 		keepVersion(previous, object.ModifiedAt)
+		t.markVersionChanged(bucket.Name, key, previous, false)
 	}
 	t.removePurgeMarker(bucket, key)
 	t.recordCurrentVersion(bucket.Name, key, previous, object)

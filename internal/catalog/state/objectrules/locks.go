@@ -83,7 +83,7 @@ func (t *Rules) lockNewVersion(bucket *schema.BucketRecord, key string, object *
 		object.Lock.Retention = bucket.DefaultRetention.ComputeRetention(t.ConfirmedTime)
 	}
 	if object.Lock != (objectlock.Lock{}) {
-		t.logLock(bucket, key, object)
+		t.logLock(bucket, &schema.HistoryRecord{Key: key, Object: object})
 	}
 }
 
@@ -105,7 +105,7 @@ func (t *Rules) findVersionEntry(bucket, key string, id *catalog.Tag) *schema.Hi
 func (t *Rules) storeLock(bucket *schema.BucketRecord, entry *schema.HistoryRecord, lock objectlock.Lock) {
 	previous := entry.Object.Lock
 	entry.Object.Lock = lock
-	if t.logLock(bucket, entry.Key, entry.Object); entry.Sequence == 0 {
+	if t.logLock(bucket, entry); entry.Sequence == 0 {
 		if t.StoreRecord(schema.MakeObjectKey(bucket.Name, entry.Key), entry.Object); lock.IsWithdrawn && !previous.IsWithdrawn {
 			t.storeChange(bucket, changelog.Delete, entry.Key, entry.Object)
 		}

@@ -97,6 +97,9 @@ func isKept(bucket *schema.BucketRecord, object *schema.ObjectRecord) bool {
 
 // replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite takes the position of previous.
 func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) {
+	if isRewrite(condition) && previous.LockSequence != 0 {
+		t.markLoggedCopy(object)
+	}
 	action := catalog.AuditWrite
 	switch {
 	case isRewrite(condition):
@@ -120,6 +123,9 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 		t.recordWrittenVersion(bucket.Name, key, previous, object, condition)
 		t.lockNewVersion(bucket, key, object, condition)
 		t.storeCurrentObject(bucket, changelog.Write, key, object)
+	}
+	if object.IsLoggedCopy && object.LockSequence == 0 {
+		t.markVersionChanged(bucket.Name, key, object, false)
 	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())

@@ -18,14 +18,19 @@ func (t *Rules) retireSegments(bucket, key string, id segment.ID, partList uint6
 }
 
 func (t *Rules) retireSegmentsAt(dueAt time.Duration, bucket, key string, id segment.ID, partList uint64) {
-	retirement := &schema.Task{Segment: id, PartList: partList, RetiredAt: t.Counters.Clock}
+	t.scheduleRetirement(dueAt, bucket, key, &schema.Task{Segment: id, PartList: partList})
+}
+
+func (t *Rules) scheduleRetirement(dueAt time.Duration, bucket, key string, retirement *schema.Task) {
+	id := retirement.Segment
+	retirement.RetiredAt = t.Counters.Clock
 	switch {
 	case t.isPurging:
 		dueAt, retirement.Bucket, retirement.Key = t.Counters.Clock, bucket, key
 		t.StoreRecord(schema.MakeRetirementKey(schema.TablePurged, bucket, key, id), &schema.PurgedRecord{Key: key})
 	default:
 		retirement.Bucket, retirement.Key = bucket, key
-		t.StoreRecord(schema.MakeRetirementKey(schema.TableRetired, bucket, key, id), &schema.RetiredRecord{Key: key, PartList: partList})
+		t.StoreRecord(schema.MakeRetirementKey(schema.TableRetired, bucket, key, id), &schema.RetiredRecord{Key: key, PartList: retirement.PartList})
 	}
 	t.ScheduleTask(dueAt, retirement)
 }
@@ -59,26 +64,42 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 			return budget
 		}
 	}
+	if !isPurged && t.keepTags(due, record) {
+		return budget
+	}
 	lastSource, partList := t.FindLastSource(due.Segment, due.PartList), due.PartList
 	references := t.ListReferences(lastSource)
 	isShared, isErasureAwaited := queries.HasOtherUser(references, due.Segment), isPurged || t.hasSharedPurge(due.Bucket, lastSource, references)
 	// A plain version is itself the source of its copies. A restore of a backup from before a move needs the moved version's head.
+	// A move through S3 is a copy and a delete. A head that a restore has not found may be lost, and would keep the status critical.
 	isMoved := slices.ContainsFunc(references, func(reference queries.Reference) bool { return reference.Head == due.Segment && reference.IsMoved })
-	keepsHead := isShared && (lastSource == due.Segment || isMoved && !isPurged)
+	mayBeRestored := isShared && t.HasFormat6() && t.mayHaveBackup() && record != nil && !t.IsUnconfirmed(record)
+	keepsHead := isShared && (lastSource == due.Segment || (isMoved || mayBeRestored) && !isPurged)
+	unregisterKeptTags := func(head segment.ID) {
+		for _, id := range t.takeKeptTags(head) {
+			t.UnregisterSegment(id, t.RequireSegment(id), isPurged, isErasureAwaited)
+			markDead(id)
+			budget--
+		}
+	}
+	if isPurged {
+		unregisterKeptTags(due.Segment)
+	}
 	unregister := func(id segment.ID, record *schema.SegmentRecord) {
+		unregisterKeptTags(id)
 		if t.UnregisterSegment(id, record, isPurged, isErasureAwaited); id == lastSource {
 			t.removeReferences(due.Bucket, lastSource, references)
 		}
 	}
 	for _, reference := range references {
-		if isShared || !reference.IsMoved || reference.Head == due.Segment || reference.Head == lastSource {
+		if isShared || !reference.IsMoved && !t.HasFormat6() || reference.Head == due.Segment || reference.Head == lastSource {
 			continue
 		}
 		if kept := t.FindSegment(reference.Head); kept != nil {
 			unregister(reference.Head, kept)
 			t.deletePages(reference.Head)
 			markDead(reference.Head)
-			if budget--; budget == 0 {
+			if budget--; budget <= 0 {
 				return 0
 			}
 		}
@@ -102,7 +123,7 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 				markDead(part.ID)
 			}
 			t.DeleteRecord(key)
-			if budget--; budget == 0 {
+			if budget--; budget <= 0 {
 				return 0
 			}
 		}

@@ -4,7 +4,9 @@ package objectrules
 import (
 	"math"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/clusterrules"
+	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 // Rules extends a transaction with the rules for objects. They register and release segments through clusterrules.
@@ -12,6 +14,10 @@ type Rules struct {
 	clusterrules.Rules
 	// isPurging makes retired segments die at the next tick.
 	isPurging bool
+	// changedVersions holds the versions for LogChangedVersions.
+	changedVersions []changedVersion
+	// copySources holds, by head, the source of each version that the command has added as an encoded copy.
+	copySources map[segment.ID]*catalog.CopySource
 }
 
 // limitWork returns limit from format 6 on. Before, a command has no such limit, because it must store what a voter of release 0.5.0 stores.

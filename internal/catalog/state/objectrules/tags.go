@@ -3,6 +3,7 @@ package objectrules
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
@@ -46,9 +47,11 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	if object.HasTags() {
 		t.trackBackupChange(bucket.Name, object.ModifiedAt, -1)
 		t.isPurging = t.needsPurge(object)
-		t.retireSegments(bucket.Name, request.Key, object.Tags, 0)
+		t.retireTagsAt(t.GetRetentionEnd(), bucket.Name, request.Key, object)
 	}
-	object.Tags, object.TagsChangedAt = tags, t.Counters.Position
+	object.TagsChangedAt = t.Counters.Position
+	t.assignTags(object, tags)
+	t.markVersionChanged(bucket.Name, request.Key, object, false)
 	if entry != nil {
 		t.StoreRecord(schema.MakeHistoryKey(bucket.Name, request.Key, entry.Sequence), entry)
 	} else {
@@ -91,7 +94,7 @@ func (t *Rules) registerHead(object *schema.ObjectRecord, head, tags *catalog.Wr
 	if err := t.RegisterSegment(head); err != nil {
 		return err
 	}
-	object.Tags = descriptor.ComputeID()
+	t.assignTags(object, descriptor.ComputeID())
 	t.StoreRecord(schema.MakeTombstoneKey(object.Tags, descriptor.UploadEpoch), new(catalog.MutationResult))
 	return t.StoreWrittenSegment(tags, segment.NewLayout(code, descriptor, tags.Record.TrailerLength).GetShareLength())
 }
@@ -107,6 +110,7 @@ func (t *Rules) isRegistrable(descriptor *segment.Descriptor) bool {
 func (t *Rules) retireVersion(bucket, key string, object *schema.ObjectRecord) {
 	t.retireSegments(bucket, key, object.Head, object.PartList)
 	t.DeleteLockRecord(object.LockSequence)
+	t.markVersionChanged(bucket, key, object, false)
 	if !object.HasTags() {
 		return
 	}
@@ -117,5 +121,52 @@ func (t *Rules) retireVersion(bucket, key string, object *schema.ObjectRecord) {
 			dueAt = t.Counters.Clock
 		}
 	}
-	t.retireSegmentsAt(dueAt, bucket, key, object.Tags, 0)
+	t.retireTagsAt(dueAt, bucket, key, object)
+}
+
+// assignTags makes tags, which may be zero, those of object. The times of one version ascend, even if the leader's clock does not.
+func (t *Rules) assignTags(object *schema.ObjectRecord, tags segment.ID) {
+	object.Tags = tags
+	if t.HasFormat6() {
+		object.TagsSetAt = max(t.GetLatestTime(), object.TagsSetAt+1)
+		t.Counters.MaxCreationTime = max(t.Counters.MaxCreationTime, object.TagsSetAt)
+	}
+}
+
+// retireTagsAt is retireSegmentsAt for the tags of object.
+func (t *Rules) retireTagsAt(dueAt time.Duration, bucket, key string, object *schema.ObjectRecord) {
+	retirement := &schema.Task{Segment: object.Tags}
+	if t.HasFormat6() && t.mayBeBackedUp(object.TagsSetAt) {
+		retirement.TagsOf = object.Head
+	}
+	t.scheduleRetirement(dueAt, bucket, key, retirement)
+}
+
+// maxKeptTagsCount is the number of former tags that a version keeps for backups. Each backup adds at most one, unless they change while it runs.
+const maxKeptTagsCount = 32
+
+// keepTags ends the retention of tags that a backup may have, and reports whether they stay registered. They do so as long as the
+// head of their version, with which a restore reads them. Tags that a restore has not found may be lost, and end as any others.
+func (t *Rules) keepTags(due *schema.Task, record *schema.SegmentRecord) bool {
+	if due.TagsOf == (segment.ID{}) || record == nil || t.IsUnconfirmed(record) || t.FindSegment(due.TagsOf) == nil {
+		return false
+	}
+	var kept []segment.ID
+	key := schema.MakeKeptTagsKey(due.TagsOf)
+	t.LoadRecord(key, &kept)
+	if len(kept) == maxKeptTagsCount {
+		t.UnregisterSegment(kept[0], t.RequireSegment(kept[0]), false, false)
+		kept = kept[1:]
+	}
+	t.StoreRecord(key, append(kept, due.Segment))
+	t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, due.Bucket, due.Key, due.Segment))
+	return true
+}
+
+// takeKeptTags returns the former tags of the version of head, which the caller unregisters.
+func (t *Rules) takeKeptTags(head segment.ID) (kept []segment.ID) {
+	if key := schema.MakeKeptTagsKey(head); t.LoadRecord(key, &kept) {
+		t.DeleteRecord(key)
+	}
+	return kept
 }

@@ -34,12 +34,36 @@ type LockRecord struct {
 	DefaultRetention *objectlock.DefaultRetention `cbor:"3,keyasint,omitempty"`
 	Key              string                       `cbor:"4,keyasint,omitempty"`
 	Object           *ObjectRecord                `cbor:"5,keyasint,omitempty"`
-	// Segments holds the head, and then the part list.
+	// Segments holds the head, and then the part list. It is empty if the version has ended.
 	Segments []LoggedSegment `cbor:"6,keyasint,omitempty"`
 	// OriginalKey and OriginalHead name the version that first had the sources of a copy.
 	OriginalKey  string     `cbor:"7,keyasint,omitempty"`
 	OriginalHead segment.ID `cbor:"8,keyasint,omitzero"`
+	// The fields below need format 6. Tags is the segment of Object.Tags.
+	Tags  *LoggedSegment `cbor:"140,keyasint,omitempty"`
+	State VersionState   `cbor:"141,keyasint,omitempty"`
+	// Versioning is that of a bucket without locks, and otherwise nil.
+	Versioning *catalog.Versioning `cbor:"142,keyasint,omitempty"`
+	// ReplacedAt is the time at which a version with the state VersionReplaced ceased to be current.
+	ReplacedAt catalog.Timestamp `cbor:"143,keyasint,omitempty"`
+	// Source is set in the first record of a copy that was encoded again.
+	Source *catalog.CopySource `cbor:"144,keyasint,omitempty"`
 }
+
+// VersionState is what a LockRecord says about the position of its version in the key's history.
+type VersionState uint8
+
+// The states of a logged version.
+const (
+	// VersionCurrent is also the state in every record of format 5.
+	VersionCurrent VersionState = iota
+	// VersionReplaced means that the version is kept behind a newer one or a delete marker.
+	VersionReplaced
+	// VersionReinstated means that an undelete or a promotion has made the version current again.
+	VersionReinstated
+	// VersionDestroyed means that the version has ended.
+	VersionDestroyed
+)
 
 // LoggedSegment is a segment of a LockRecord. ListNumber is its number in the part list.
 type LoggedSegment struct {

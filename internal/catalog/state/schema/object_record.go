@@ -37,6 +37,11 @@ type ObjectRecord struct {
 	LockSequence uint64
 	// FileTime is that of catalog.VersionSummary.
 	FileTime catalog.Timestamp
+	// TagsSetAt is the time from which a backup may have Tags. It is 0 before format 6.
+	TagsSetAt catalog.Timestamp
+	// IsLoggedCopy means that a restore inserts the version from the lock log although it has no lock, because it may be
+	// all that is left of a version in the backup.
+	IsLoggedCopy bool
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -69,6 +74,8 @@ type versionedObject struct {
 	Tags          segment.ID        `cbor:"120,keyasint,omitzero"`
 	TagsChangedAt catalog.Position  `cbor:"121,keyasint,omitempty"`
 	FileTime      catalog.Timestamp `cbor:"170,keyasint,omitempty"`
+	TagsSetAt     catalog.Timestamp `cbor:"140,keyasint,omitempty"`
+	IsLoggedCopy  bool              `cbor:"141,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -98,12 +105,13 @@ func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 &&
-		r.LockSequence == 0 && r.FileTime == 0 {
+		r.LockSequence == 0 && r.FileTime == 0 && !r.IsLoggedCopy {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
 		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt, r.FileTime,
+		r.TagsSetAt, r.IsLoggedCopy,
 	}), nil
 }
 
@@ -120,5 +128,7 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
 	r.Lock, r.LockSequence = stored.Lock, stored.LockSequence
 	r.FileTime = stored.FileTime
+	r.TagsSetAt = stored.TagsSetAt
+	r.IsLoggedCopy = stored.IsLoggedCopy
 	return err
 }

@@ -157,6 +157,8 @@ type Task struct {
 	// EndedMember leaves its copy sets, and EmptyCopySet loses its names.
 	EndedMember  *segment.ID `cbor:"160,keyasint,omitempty"`
 	EmptyCopySet *segment.ID `cbor:"161,keyasint,omitempty"`
+	// TagsOf is set if Segment holds tags that a backup may have. It is the head of their version, and needs format 6.
+	TagsOf segment.ID `cbor:"140,keyasint,omitzero"`
 }
 
 type ExpiryTask struct {

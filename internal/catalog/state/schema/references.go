@@ -11,6 +11,11 @@ const (
 	TableFormerKey = 'Z' // like TableRetired, with the last source -> RetiredRecord, from the end of a reference until the sources die
 )
 
+// TableKeptTags holds the former tags of a version that a backup may have. They die with its head. It is empty before format 6.
+const TableKeptTags = '8' // head segment ID -> []segment.ID, the oldest first
+
+func MakeKeptTagsKey(head segment.ID) []byte { return append(MakeKey(TableKeptTags), head[:]...) }
+
 // ReferenceRecord says that a version of Key uses the sources, or has used them.
 type ReferenceRecord struct {
 	_   struct{} `cbor:",toarray"`
@@ -19,7 +24,8 @@ type ReferenceRecord struct {
 	PartList uint64
 	// IsEnded is set once the version's retention has ended.
 	IsEnded bool
-	// IsMoved is set once a move has given the version's contents another key. Unless it is purged, its head then lives as long as the sources.
+	// IsMoved is set once a move has given the version's contents another key. Unless it is purged, its head then lives as long as the sources,
+	// as does that of any other user once there is a backup.
 	IsMoved bool
 	// IsOriginal marks the one version that is no copy.
 	IsOriginal bool

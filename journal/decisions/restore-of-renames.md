@@ -1,0 +1,24 @@
+# A renamed file outlasts a restore
+
+## The problem
+
+A backup names the old version. A move that shares segments kept its head, but a copy and a delete did not. A move that encodes the file again leaves nothing that the backup names.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Warn, as a rewrite does | The file is still lost |
+| Keep the old segments until the next backup | An older backup still loses the file, and a purge of the new name would leave a whole copy under the old one |
+| Keep them as long as the new version | Twice the space, without a charge |
+| Log every copy and move | Shared ones need only a head, and the keepers never compact their files |
+| **Keep the head of a shared original; log an encoded copy as a locked version is logged** | Chosen. The merge already inserts versions |
+
+The write does not wait for the keepers: they copy within a second, and the source stays for the retention, which a lost catalog does not end.
+
+The first design logged no deletions, so a purged copy would have returned as a lost key. Logging them loses a file whose logged version is renamed again, so the copies of a logged version are logged too.
+
+## The check
+
+`TestAllFeaturesKeepTheInvariantsOfSharedSegments` runs copies, moves, tags, locks, purges, uploads, renewals, two backups and two restores on the state machine, and plays the servers. After each step, whatever is in use
+must be registered and stored, and every segment must have an owner. It found that a merge compared the wrong dates when the backup had an undelete. It does not model shares, so it misses the faults of moves and of key blocks.
