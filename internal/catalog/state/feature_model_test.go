@@ -118,6 +118,10 @@ func (m *featureModel) renameVersion(original featureVersion) {
 
 func (m *featureModel) changeVersion(version featureVersion) {
 	id := catalog.GetTag(version.Head)
+	// What ends a withdrawn version, or its tags, continues its purge.
+	if version.Lock.IsWithdrawn {
+		defer m.finishPurge()
+	}
 	switch m.random.IntN(12) {
 	case 0, 1, 2, 3:
 		m.renameVersion(version)
@@ -165,12 +169,16 @@ func (m *featureModel) advanceUpload() {
 	}
 }
 
-// purgeKey is the only step in which servers may erase a segment that a restore protects.
 func (m *featureModel) purgeKey(key string) {
 	for _, file := range m.names[key] {
 		m.purgedFiles[file] = true
 	}
 	m.purgeLockedKey(key)
+	m.finishPurge()
+}
+
+// finishPurge is the only step in which servers may erase a segment that a restore protects.
+func (m *featureModel) finishPurge() {
 	m.advanceClock(time.Nanosecond)
 	m.eraseDeadSegments()
 }
@@ -240,8 +248,7 @@ func (m *featureModel) restoreBackup(backup featureBackup) {
 		m.updateLocations(placement, m.GetPlacementTotals(placement.ID).LastSequence, locations...)
 	}
 	// The purges that the backup or the lock log has begun continue.
-	m.advanceClock(time.Nanosecond)
-	m.eraseDeadSegments()
+	m.finishPurge()
 	m.lost = maps.Clone(m.erased)
 }
 
@@ -250,6 +257,9 @@ func (m *featureModel) deleteLostVersions() {
 	for _, version := range m.listVersions() {
 		if !m.isReadable(version) {
 			m.tryMutation(makeVersionDelete(version.key, catalog.GetTag(version.Head)))
+			if version.Lock.IsWithdrawn {
+				m.finishPurge()
+			}
 			m.observeStep()
 		}
 	}

@@ -92,6 +92,8 @@ type changedVersion struct {
 	object      *schema.ObjectRecord
 	// wasKept means that the command has taken the version out of the history.
 	wasKept bool
+	// isPurged means that a purge has caused the change.
+	isPurged bool
 }
 
 // markLoggedCopy makes a restore keep object, a new version, from format 6 on.
@@ -111,7 +113,7 @@ func (t *Rules) recordEncodedCopy(object *schema.ObjectRecord, source catalog.Co
 // markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.
 func (t *Rules) markVersionChanged(bucket, key string, object *schema.ObjectRecord, wasKept bool) {
 	if object != nil && (object.LockSequence != 0 || object.IsLoggedCopy) && t.HasFormat6() {
-		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept})
+		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept, t.isPurging})
 	}
 }
 
@@ -154,7 +156,7 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 		record := &schema.LockRecord{Key: changed.key, Object: changed.object, State: schema.VersionDestroyed}
 		// A copy from before the version's first lock is not in the log, so a restore keeps its contents in this version, behind a marker.
 		lastSource := t.FindLastSource(changed.object.Head, changed.object.PartList)
-		if !changed.object.IsLoggedCopy && !t.isPurging && t.HasKeyWithPrefix(schema.MakeReferencePrefix(lastSource)) {
+		if !changed.object.IsLoggedCopy && !changed.isPurged && t.HasKeyWithPrefix(schema.MakeReferencePrefix(lastSource)) {
 			record.State = schema.VersionReplaced
 			record.ReplacedAt = t.Counters.Time
 		}
