@@ -40,6 +40,16 @@ func (t *Rules) DeleteLockRecord(sequence uint64) {
 	}
 }
 
+// endLockRecord follows the end of the version with the entry sequence, which may be 0. From format 6 on the entry stays for the
+// keepers, because it may be the only one that names the source of a copy.
+func (t *Rules) endLockRecord(sequence uint64) {
+	if sequence != 0 && t.HasFormat6() {
+		t.ScheduleTask(t.Counters.Clock+replacedEntryLifetime, &schema.Task{LockSequence: sequence})
+	} else {
+		t.DeleteLockRecord(sequence)
+	}
+}
+
 // logLockSettings sets bucket.HasLocks. The caller stores bucket.
 func (t *Rules) logLockSettings(bucket *schema.BucketRecord) {
 	bucket.HasLocks = true
@@ -160,8 +170,7 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 			record.State = schema.VersionReplaced
 			record.ReplacedAt = t.Counters.Time
 		}
-		sequence := t.appendLockRecord(bucket, record, 0)
-		t.ScheduleTask(t.Counters.Clock+replacedEntryLifetime, &schema.Task{LockSequence: sequence})
+		t.endLockRecord(t.appendLockRecord(bucket, record, 0))
 		return
 	}
 	t.logVersion(bucket, entry, changed.wasKept)

@@ -109,7 +109,7 @@ func (t *Rules) isRegistrable(descriptor *segment.Descriptor) bool {
 // retireVersion is retireSegments for all segments of a version of key.
 func (t *Rules) retireVersion(bucket, key string, object *schema.ObjectRecord) {
 	t.retireSegments(bucket, key, object.Head, object.PartList)
-	t.DeleteLockRecord(object.LockSequence)
+	t.endLockRecord(object.LockSequence)
 	t.markVersionChanged(bucket, key, object, false)
 	if !object.HasTags() {
 		return
