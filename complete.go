@@ -75,8 +75,8 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 			return nil, errcode.New(errcode.Invalid, "%w: part %d has %d bytes; expected at least %d", ErrPartTooSmall, record.GetNumber(), record.GetSize(), options.MinPartSize)
 		}
 	}
-	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog(), Condition: options.toCatalog()}
-	request.Source, err = c.makeCopySource(ctx, options.Conditions)
+	request := catalog.CompleteUploadRequest{Upload: upload.toCatalog()}
+	request.Condition, request.Source, err = c.resolveConditions(ctx, options.Conditions)
 	if err != nil {
 		return nil, err
 	}

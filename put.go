@@ -54,20 +54,32 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 
 // commitVersion completes and sends request, which has the key and the segments. startedAt is that of PutOptions.
 func (c *Client) commitVersion(ctx context.Context, request catalog.CommitRequest, conditions Conditions, tags Tags, startedAt time.Time) (summary *catalog.VersionSummary, err error) {
-	if request.Original == nil {
-		request.Source, err = c.makeCopySource(ctx, conditions)
-	}
+	condition, source, err := c.resolveConditions(ctx, conditions)
 	if err != nil {
 		return nil, err
 	}
+	if request.Original == nil {
+		request.Source = source
+	}
 	err = c.commitWithTags(ctx, request.Key, &request.Head, tags, conditions, func(ctx context.Context, written *catalog.WrittenSegment) (err error) {
-		if request.Condition, request.Tags = conditions.toCatalog(), written; !startedAt.IsZero() {
+		if request.Condition, request.Tags = condition, written; !startedAt.IsZero() {
 			request.WriteDuration = time.Since(startedAt)
 		}
 		summary, err = c.cluster.Catalog.Commit(ctx, request)
 		return err
 	})
 	return summary, err
+}
+
+// resolveConditions returns the condition and the source of a commit, as far as the catalog's format has them.
+func (c *Client) resolveConditions(ctx context.Context, conditions Conditions) (catalog.Condition, *catalog.CopySource, error) {
+	condition := conditions.toCatalog()
+	source, err := c.makeCopySource(ctx, conditions)
+	if source != nil && conditions.KeepsTags {
+		condition.IsAppend = true
+		condition.SourceTags = conditions.CopiedFrom.TagsID
+	}
+	return condition, source, err
 }
 
 func (c Conditions) toCatalog() catalog.Condition {

@@ -134,6 +134,9 @@ type Conditions struct {
 	// CopiedFrom, unless nil, is the version whose bytes the write contains. A purge of that key then names the new version, and stays
 	// unconfirmed while it exists. The write fails with ErrNotFound or ErrLocked if the source was purged meanwhile. Copy sets it by itself.
 	CopiedFrom *ObjectInfo
+	// KeepsTags states that the write has the tags of CopiedFrom, which is the version IfMatch. It then fails with ErrPrecondition if those
+	// have changed. It has no effect before catalog format 6.
+	KeepsTags bool
 
 	// movesSource is set by a move that encodes CopiedFrom again.
 	movesSource bool

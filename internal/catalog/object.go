@@ -129,7 +129,7 @@ type Condition struct {
 	Lock objectlock.Lock `cbor:",omitzero"`
 	// FileTime is that of the new version, unless a rewrite or a move keeps that of its source. It needs format 6.
 	FileTime Timestamp `cbor:",omitempty"`
-	// IsAppend states that the new version starts with the contents of the version IfMatch. That must not be withdrawn, and must have
+	// IsAppend states that the new version starts with, or equals, the contents of the version IfMatch. That must not be withdrawn, and must have
 	// SourceTags. It needs format 6.
 	IsAppend bool `cbor:",omitempty"`
 }

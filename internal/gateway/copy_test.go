@@ -8,10 +8,13 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
 
 // copyPart returns the part's element for formatCompletion.
@@ -47,6 +50,34 @@ func checkOverwriteDuringCopy(f *fixture) {
 	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second, third))
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(session.copyPart(upload, 1, "source", "0-999"), second, third))
 	f.requireContents("copy", contents)
+}
+
+// The change of tags starts at several points of the copy, which shares its source or, with a new checksum, encodes it again.
+func checkCopyOntoSourceKeepsTagChanges(f *fixture) {
+	f.cluster.SetDiskFault(memdisk.Fault{Delay: 5 * time.Millisecond}, "all")
+	conflictCount := 0
+	for step := range 16 {
+		key := fmt.Sprint("key", step)
+		f.putObject(key, []byte("ACGT"), "X-Amz-Tagging", "consent=none")
+		var tagger sync.WaitGroup
+		tagger.Go(func() {
+			time.Sleep(time.Duration(step/2) * 3 * time.Millisecond)
+			_, err := f.other.client.UpdateTags(f.Context(), f.bucket, key, coset.VersionID{}, func(tags coset.Tags) { tags["consent"] = "given" })
+			assert.NoError(f, err)
+		})
+		time.Sleep(12 * time.Millisecond)
+		headers := []string{"X-Amz-Copy-Source", f.bucket + "/" + key, "X-Amz-Metadata-Directive", "REPLACE"}
+		if step%2 == 1 {
+			headers = append(headers, "X-Amz-Checksum-Algorithm", "SHA256")
+		}
+		if response := f.sendRequest("PUT", key, nil, headers...); response.GetElement("Code") != "" {
+			require.Equal(f, "ConditionalRequestConflict", response.GetElement("Code"))
+			conflictCount++
+		}
+		tagger.Wait()
+		require.Equal(f, "given", f.requireStatus(http.StatusOK, "GET", key+"?tagging", nil).GetElement("Value"), "step %d", step)
+	}
+	require.Positive(f, conflictCount)
 }
 
 func checkCopiesOntoSource(f *fixture) {

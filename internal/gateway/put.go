@@ -56,6 +56,8 @@ func (g *Gateway) resolveObjectConditions(r *request, replacedVersion coset.Vers
 	r.addKeyHistory(&conditions.Conditions, replacedVersion)
 	conditions.Lock = r.lock
 	conditions.CopiedFrom = r.copiedFrom
+	conditions.KeepsTags = replacedVersion != coset.VersionID{} && r.Header.Get(taggingDirectiveHeader) != "REPLACE"
+	conditions.isStricter = conditions.isStricter || conditions.KeepsTags
 	return conditions, err
 }
 

@@ -12,6 +12,8 @@ import (
 	"github.com/tinmoor/coset/internal/gateway/s3metadata"
 )
 
+const taggingDirectiveHeader = "X-Amz-Tagging-Directive"
+
 // tagCountTimeout bounds the delay of an object whose tags cannot be read.
 const tagCountTimeout = 3 * time.Second
 
@@ -64,7 +66,7 @@ func (g *Gateway) replaceTags(r *request, tags coset.Tags, status int) error {
 
 // getCopyTags applies x-amz-tagging-directive. The result is not nil.
 func (r *request) getCopyTags(source *copySource) (coset.Tags, error) {
-	switch r.Header.Get("X-Amz-Tagging-Directive") {
+	switch r.Header.Get(taggingDirectiveHeader) {
 	case "REPLACE":
 		return s3metadata.ParseTags(r.Header)
 	case "COPY", "":
@@ -81,7 +83,7 @@ func (r *request) getCopyTags(source *copySource) (coset.Tags, error) {
 // setTagHeaders omits the count for a range, so that a region query reads no further segment. Tags that cannot be read count as one:
 // the object stays readable, and a program that copies it still asks for them. MinIO's directive ACCESS asks for the tags themselves.
 func (r *request) setTagHeaders(object *coset.PinnedVersion) error {
-	ctx, isRequested := r.Context(), r.Header.Get("X-Amz-Tagging-Directive") == "ACCESS"
+	ctx, isRequested := r.Context(), r.Header.Get(taggingDirectiveHeader) == "ACCESS"
 	if object.GetInfo().TagsID == (coset.TagsID{}) || r.asksForRange() && !isRequested {
 		return nil
 	}

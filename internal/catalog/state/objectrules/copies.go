@@ -78,8 +78,8 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 
 // checkMovable returns the reason why a move cannot delete version. current is the current version of key if version selects it, or nil.
 func (t *Rules) checkMovable(bucket *schema.BucketRecord, key string, version catalog.Tag, current *schema.ObjectRecord, condition catalog.Condition) error {
-	if current == nil {
-		return errcode.New(errcode.Precondition, "the current version of key %q is no longer %x", key, version)
+	if err := checkMoveSource(key, version, current); err != nil {
+		return err
 	}
 	if bucket.IsWriteOnce {
 		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a move"); err != nil {
@@ -87,6 +87,14 @@ func (t *Rules) checkMovable(bucket *schema.BucketRecord, key string, version ca
 		}
 	}
 	return t.checkSourceTags(key, current, condition)
+}
+
+// checkMoveSource takes current, which is nil unless version is the current one of key.
+func checkMoveSource(key string, version catalog.Tag, current *schema.ObjectRecord) error {
+	if current == nil {
+		return errcode.New(errcode.Precondition, "the current version of key %q is no longer %x", key, version)
+	}
+	return nil
 }
 
 // listReleasedCharges returns what the move, if the copy is one, frees.

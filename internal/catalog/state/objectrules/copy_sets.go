@@ -32,9 +32,15 @@ func (t *Rules) prepareWrittenSource(bucket *schema.BucketRecord, upload *schema
 	if source == nil {
 		return nil, nil
 	}
-	if _, isMove := mutation.GetMovedKey(); isMove {
-		current, _ := t.FindVersion(bucket.Name, source.Key, source.Version)
-		if err := t.checkMovable(bucket, source.Key, source.Version, current, condition); err != nil {
+	if source.IsMoved {
+		current, _ := t.FindVersion(source.Bucket, source.Key, source.Version)
+		// A move to another bucket deletes its source in a later request. With an outdated source, it could replace a newer version
+		// that another move has brought to the same key.
+		err := checkMoveSource(source.Key, source.Version, current)
+		if source.Bucket == bucket.Name {
+			err = t.checkMovable(bucket, source.Key, source.Version, current, condition)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
