@@ -218,6 +218,8 @@ type MutationResult struct {
 	DeletedVersions map[int]*VersionSummary `cbor:"8,keyasint,omitempty"`
 	Purge           *PurgeResponse          `cbor:"9,keyasint,omitempty"`
 	Parts           []PartOutcome           `cbor:"30,keyasint,omitempty"`
+	// IsUnfinished marks a refusal after a part of the work. The same mutation with a new request ID continues it.
+	IsUnfinished bool `cbor:"160,keyasint,omitempty"`
 	// Ticket is the leader's addition to its reply, and is not stored.
 	Ticket Ticket `cbor:"20,keyasint,omitempty"`
 }

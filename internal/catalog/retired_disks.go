@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/errcode"
@@ -13,7 +15,13 @@ import (
 const ExposureWarningCount = 6
 
 // RetiredDisksEndpoint lists the disks that have left the cluster. Any client may call it, because a purge's record names them.
-var RetiredDisksEndpoint = newEndpoint[Empty, RetiredDisks](0x270, transport.Interactive)
+var RetiredDisksEndpoint = newEndpoint[RetiredDisksRequest, RetiredDisks](0x270, transport.Interactive)
+
+// RetiredDisksRequest selects a page of up to MaxSegmentBatchSize disks, by ascending ID. The zero value, which a client of release 0.5.0 sends, selects all.
+type RetiredDisksRequest struct {
+	IsPaged bool            `cbor:",omitempty"`
+	FirstID topology.DiskID `cbor:",omitempty"`
+}
 
 // The values of RetiredDisk.Reason.
 const (
@@ -68,6 +76,15 @@ type RetiredDisks struct {
 	// RestoredTo is the time to which the last restore or lossy recovery returned, or 0. A disk that joined after it, and left
 	// before that restore, is in neither of the other fields.
 	RestoredTo Timestamp `cbor:",omitempty"`
+	// NextID is the FirstID of the next page, or 0 for the last.
+	NextID topology.DiskID `cbor:",omitempty"`
+}
+
+// SortDisks puts Disks in the order in which they left.
+func (d *RetiredDisks) SortDisks() {
+	slices.SortFunc(d.Disks, func(a, b RetiredDisk) int {
+		return cmp.Or(cmp.Compare(a.RetiredAt, b.RetiredAt), cmp.Compare(a.ID, b.ID))
+	})
 }
 
 // GetRestorePoint returns RestoredTo, or the zero time if that is 0.

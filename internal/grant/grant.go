@@ -25,6 +25,8 @@ const (
 	MaxBucketGrantCount = 200_000
 	// MaxRecipientGrantCount limits the grants in force of one lab in one bucket.
 	MaxRecipientGrantCount = 1000
+	// MaxRecipientRecordCount also counts the unrevoked grants until ExpiryMargin after their expiry. One request may read them all.
+	MaxRecipientRecordCount = 10 * MaxRecipientGrantCount
 	// ExpiryMargin is how long a grant and its revocation are remembered after the expiry, for servers whose clocks are behind.
 	ExpiryMargin = 24 * time.Hour
 

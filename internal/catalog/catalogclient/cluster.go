@@ -150,7 +150,20 @@ func (c *Client) ReleaseLostShares(ctx context.Context) error {
 
 // ListRetiredDisks returns every disk that has left the cluster.
 func (c *Client) ListRetiredDisks(ctx context.Context) (*catalog.RetiredDisks, error) {
-	return queryVoters(ctx, c, catalog.RetiredDisksEndpoint, &catalog.Empty{}, findEqualValue)
+	var disks []catalog.RetiredDisk
+	for firstID := topology.DiskID(0); ; {
+		page, err := queryVoters(ctx, c, catalog.RetiredDisksEndpoint, &catalog.RetiredDisksRequest{IsPaged: true, FirstID: firstID}, findEqualValue)
+		if err != nil {
+			return nil, err
+		}
+		disks = append(disks, page.Disks...)
+		if page.NextID <= firstID {
+			page.Disks = disks
+			page.SortDisks()
+			return page, nil
+		}
+		firstID = page.NextID
+	}
 }
 
 // ConfirmDisksDestroyed records the destruction of up to MaxListLimit retired disks. It fails with errcode.ErrNotFound, and

@@ -59,6 +59,9 @@ func (c *Client) executeMutation(ctx context.Context, mutation *catalog.Mutation
 		if result.Code == errcode.OK {
 			return result, nil
 		}
+		if result.IsUnfinished {
+			continue
+		}
 		if result.Code != errcode.Stale {
 			return nil, addRequestID(result.GetError(), mutation)
 		}

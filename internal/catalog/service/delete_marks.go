@@ -55,7 +55,7 @@ func (s *Service) markDelete(mutation *catalog.Mutation, result *commands.Result
 	if summary != nil && summary.ProtectedEpochEnd != 0 && isRemoval {
 		changesBackup = true
 	}
-	isSuccess := result.Code == errcode.OK
+	isSuccess := result.Code == errcode.OK || result.IsUnfinished
 	isAbsent := result.Code == errcode.UploadNotFound || result.Code == errcode.BucketNotFound
 	changesBackup, isDelete, isRemoval = changesBackup && isSuccess, isDelete && isSuccess, isRemoval && (isSuccess || isAbsent)
 	if !changesBackup && !isRemoval {

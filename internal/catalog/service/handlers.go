@@ -109,8 +109,8 @@ func (s *Service) registerBucketQueries() {
 			}), nil
 		})
 	registerQuery(s, catalog.RetiredDisksEndpoint, requireClient,
-		func(view *queries.View, _ *identity.Peer, _ *catalog.Empty) (*catalog.RetiredDisks, error) {
-			return view.ListRetiredDisks(), nil
+		func(view *queries.View, _ *identity.Peer, request *catalog.RetiredDisksRequest) (*catalog.RetiredDisks, error) {
+			return view.ListRetiredDiskPage(request), nil
 		})
 	registerQuery(s, catalog.UsageEndpoint, requireClient,
 		func(view *queries.View, peer *identity.Peer, request *catalog.UsageRequest) (*catalog.Page[catalog.Usage], error) {

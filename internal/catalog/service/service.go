@@ -96,6 +96,7 @@ func New(options Options) (*Service, error) {
 	}
 	s.reads, s.changes = s.openReadLog(), s.newChangeFeed()
 	s.machine = &state.Machine{OnRead: s.reads.ObserveCommit, OnConfig: s.applyConfig, OnPosition: s.observePosition, OnChanges: s.changes.WakeWaiters}
+	s.machine.OnSparseRange = s.requestCompaction
 	var err error
 	s.host, err = consensus.Open(consensus.Options{
 		Self: s.getSelf(), InitialVoters: options.Credentials.GetConfig().InitialVoters,

@@ -74,7 +74,7 @@ func (t *execution) runDueTasks(budget int) int {
 			break
 		}
 		t.DeleteRecord(key)
-		budget--
+		budget = t.SpendBudget(budget)
 	}
 	return budget
 }

@@ -321,3 +321,28 @@ func TestNoMutationDestroysALockedVersion(t *testing.T) {
 		m.requireCompletePurge()
 	}
 }
+
+func TestExpiryResumesAfterOverdueLockedVersionLeavesTheHistory(t *testing.T) {
+	for name, removeVersion := range map[string]func(*harness, catalog.Tag){
+		"undelete": func(h *harness, id catalog.Tag) {
+			h.requireCode(errcode.OK, catalog.Mutation{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: "key", Version: id}})
+		},
+		"bypass": func(h *harness, id catalog.Tag) {
+			deletion := makeVersionDelete("key", id)
+			deletion.Delete.Targets[0].BypassesGovernance = true
+			h.requireCode(errcode.OK, deletion)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLockHarness(t)
+			h.keepVersionsFor(time.Hour)
+			h.commitKey("key", 1)
+			id := h.requireCode(errcode.OK, makeSetLock("key", nil, h.makeRetention(objectlock.Governance, lockTestDay))).Version.ID
+			h.requireCode(errcode.OK, makeDelete("key"))
+			h.advanceTimes(2 * time.Hour)
+			removeVersion(h, id)
+			h.advanceTimes(time.Second)
+			require.Zero(t, h.countRecords(schema.TableHistory))
+		})
+	}
+}

@@ -30,6 +30,8 @@ type Machine struct {
 	OnPosition func(applied catalog.Position, hasClockReading bool)
 	// OnChanges, if set, receives the buckets whose published change log has grown or ended. It must not block, or keep the slice.
 	OnChanges func(buckets []string)
+	// OnSparseRange, if set, receives a range whose deleted records have slowed a command down. It must not block.
+	OnSparseRange func(*queries.KeyRange)
 
 	applied transaction.AppliedState
 	// lastWork is that of the last command. Tests bound it.
@@ -134,6 +136,9 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) (any,
 		t.SetRefusal(err)
 	}
 	t.storeChanges()
+	if sparse := t.FindRepeatedSparseRange(); sparse != nil && m.OnSparseRange != nil {
+		m.OnSparseRange(sparse)
+	}
 	if t.Err != nil {
 		return nil, fmt.Errorf("catalog command %d: %w", index, t.Err)
 	}

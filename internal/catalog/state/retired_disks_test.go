@@ -220,6 +220,7 @@ func TestPurgeWaitsForARetentionThatBeganInFormat1(t *testing.T) {
 	h := newHarness(t)
 	old := h.commitKey("key", 1)
 	h.commitKey("key", 2)
+	h.convertLegacyState(1, func(*schema.ClusterRecord) {})
 	// Format 1 has no RetiredRecord, and no key in the task.
 	require.NoError(t, h.database.Delete(schema.MakeRetirementKey(schema.TableRetired, testBucket, "key", old.Descriptor.ComputeID()), nil))
 	for key, due := range queries.ScanRecords[schema.Task](h.View, schema.MakeKey(schema.TableQueue), schema.MakePrefixEnd(schema.MakeKey(schema.TableQueue))) {

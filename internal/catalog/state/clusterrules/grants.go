@@ -19,12 +19,19 @@ import (
 // CreateGrant trusts the leader's check of the signature. Share servers repeat that.
 func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 	created, now := &request.Signed.Grant, t.Counters.Time.ToTime()
-	if _, err := t.GetBucketRecord(created.Bucket); err != nil {
+	bucket, err := t.GetBucketRecord(created.Bucket)
+	if err != nil {
 		return err
 	}
 	id, lifetime, bucketCount, recipientCount := created.ComputeID(), created.GetExpiry().Sub(now), 0, 0
 	t.LoadRecord(schema.MakeGrantCountKey(created.Bucket), &bucketCount)
+	unrevokedCount := 0
 	for _, other := range t.ScanRecipientGrants(created.Recipient, created.Bucket, nil) {
+		unrevokedCount++
+		if unrevokedCount == grant.MaxRecipientRecordCount && t.HasFormat6() {
+			return errcode.New(errcode.Quota, "%s has reached its limit of %d grants in bucket %q, those that expired within %s included; create fewer and longer ones",
+				created.Recipient, grant.MaxRecipientRecordCount, created.Bucket, grant.ExpiryMargin)
+		}
 		if other.Grant.GetExpiry().After(now) {
 			recipientCount++
 		}
@@ -40,6 +47,10 @@ func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 	case recipientCount >= grant.MaxRecipientGrantCount:
 		return errcode.New(errcode.Quota, "%s has reached its limit of %d grants in bucket %q; revoke some, and grant a shorter prefix",
 			created.Recipient, grant.MaxRecipientGrantCount, created.Bucket)
+	}
+	if bucket.RevokedThrough != nil {
+		bucket.RevokedThrough = nil
+		t.StoreRecord(schema.MakeNameKey(schema.TableBucket, bucket.Name), bucket)
 	}
 	t.storeSigner(request.Certificates)
 	t.StoreRecord(schema.MakeGrantCountKey(created.Bucket), bucketCount+1)
@@ -123,11 +134,18 @@ func (t *Rules) RevokeGrant(revocation *grant.Revocation) error {
 	return nil
 }
 
-// RevokeBucketGrants keeps the grants of a deleted bucket from applying to a later one of its name.
-func (t *Rules) RevokeBucketGrants(bucket string) {
-	for _, record := range t.ScanGrants(bucket, nil) {
+// RevokeBucketGrants keeps the grants of a deleted bucket from applying to a later one of its name. It visits up to budget of them, and
+// reports whether none is left. The caller stores or deletes bucket.
+func (t *Rules) RevokeBucketGrants(bucket *schema.BucketRecord, budget int) bool {
+	for key, record := range t.ScanGrants(bucket.Name, bucket.RevokedThrough) {
+		if budget == 0 {
+			return false
+		}
 		t.revokeRecord(record)
+		bucket.RevokedThrough = slices.Clone(key[len(key)-len(grant.ID{}):])
+		budget--
 	}
+	return true
 }
 
 func (t *Rules) revokeRecord(record *catalog.GrantRecord) {
@@ -191,10 +209,7 @@ func (t *Rules) MergeRevocations(survey *commands.RevocationSurvey) {
 func (t *Rules) AddNames(request *catalog.AddNamesRequest) {
 	signerKey := t.storeSigner(request.Certificates)
 	for _, name := range request.Names {
-		nameCount := 0
-		for range t.ScanNames(name.ID) {
-			nameCount++
-		}
+		nameCount := t.CountKeys(schema.MakeSegmentNameKey(name.ID))
 		key := schema.MakeSignedNameKey(name.ID, name.Key)
 		if record := t.FindSegment(name.ID); record != nil && record.Record.Descriptor.Bucket == request.Bucket &&
 			(nameCount <= catalog.MaxReferenceCount || t.LoadRecord(key, new(grant.Name))) {

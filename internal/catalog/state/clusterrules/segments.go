@@ -170,6 +170,7 @@ func (t *Rules) UnregisterSegment(id segment.ID, record *schema.SegmentRecord, i
 	t.DeleteRecord(schema.MakeSegmentKey(id))
 	for key := range t.ScanNames(id) {
 		t.DeleteRecord(key)
+		t.ExtraCost++
 	}
 	t.removeIndexEntry(record)
 	uploadEpoch := record.Record.Descriptor.UploadEpoch

@@ -34,7 +34,10 @@ func (t *Rules) CreateBucket(request *catalog.CreateBucketRequest) error {
 func (t *Rules) addBucket(request *catalog.CreateBucketRequest) *schema.BucketRecord {
 	bucket := &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Name, CreatedAt: t.Counters.Time, IsWriteOnce: request.IsWriteOnce}}
 	bucket.Changes.CreatedAt = t.Counters.Position
-	bucket.PurgedKeyCount = t.CountPurgeMarkers(bucket.Name)
+	bucket.PurgedKeyCount = t.GetPurgeMarkerCount(bucket.Name)
+	if t.HasFormat6() {
+		t.DeleteRecord(schema.MakeNameKey(schema.TablePurgeMarkerCount, bucket.Name))
+	}
 	if request.HasLocks {
 		bucket.Versioning = catalog.VersioningEnabled
 		t.logLockSettings(bucket)
@@ -56,15 +59,17 @@ func (t *Rules) DeleteBucket(name string) error {
 		return errcode.New(errcode.NotEmpty, "bucket %q has %d kept versions and delete markers; coset rm -r --purge --force removes them",
 			name, bucket.KeptCount)
 	}
-	if err := t.recordBucketChange(name, 0, bucketTombstoneName); err != nil {
+	if err := t.checkBucketUnchanged(name, 0, bucketTombstoneName); err != nil {
 		return err
 	}
-	for _, table := range []byte{schema.TableUpload, schema.TableStream} {
-		prefix := schema.MakeBucketPrefix(table, name)
-		for _, upload := range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-			t.discardUpload(bucket, upload)
-		}
+	if !t.discardBucketUploads(bucket) || !t.RevokeBucketGrants(bucket, t.limitWork(catalog.MaxDeleteCount)) {
+		t.storeBucket(bucket)
+		t.Result.IsUnfinished = true
+		return errcode.New(errcode.Unavailable, "bucket %q is not deleted yet, because one request ends only %d of its unfinished uploads and grants; repeat the deletion",
+			name, catalog.MaxDeleteCount)
 	}
+	t.storeTombstone(name, bucketTombstoneName, nil)
+	t.storePurgeMarkerCount(bucket)
 	prefix := schema.MakeBucketPrefix(schema.TableCompletedUpload, name)
 	t.DeleteRange(prefix, schema.MakePrefixEnd(prefix))
 	prefix = schema.MakeBucketPrefix(schema.TableDestroyedPeriods, name)
@@ -74,9 +79,24 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.dropChanges(bucket, bucket.Changes.End)
 	t.markBucketChanged(name)
 	t.storeExpiryRules(bucket, new(catalog.ExpiryRules))
-	t.RevokeBucketGrants(name)
 	t.DeleteLockRecord(bucket.LockSequence)
 	t.Counters.Totals.BucketCount--
 	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")
 	return nil
+}
+
+// discardBucketUploads reports whether it has discarded all. The caller stores or deletes bucket.
+func (t *Rules) discardBucketUploads(bucket *schema.BucketRecord) bool {
+	budget := t.limitWork(catalog.MaxDeleteCount)
+	for _, table := range []byte{schema.TableUpload, schema.TableStream} {
+		prefix := schema.MakeBucketPrefix(table, bucket.Name)
+		for _, upload := range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+			if budget == 0 {
+				return false
+			}
+			t.discardUpload(bucket, upload)
+			budget--
+		}
+	}
+	return true
 }

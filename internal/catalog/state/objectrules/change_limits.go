@@ -69,17 +69,23 @@ func (t *Rules) checkTargetsUnchanged(bucket *schema.BucketRecord, targets []cat
 	return nil
 }
 
-// recordBucketChange applies the request's catalog.ChangeLimits to the tombstones of bucket with the given names, and renews them.
+// checkBucketUnchanged applies the request's catalog.ChangeLimits to the tombstones of bucket with the given names.
 // predecessorDeletedAt is that of the bucket's record.
+func (t *Rules) checkBucketUnchanged(bucket string, predecessorDeletedAt catalog.Position, names ...string) error {
+	if !t.hasChangeLimits() {
+		return nil
+	}
+	changedAt := predecessorDeletedAt
+	for _, name := range names {
+		changedAt = max(changedAt, t.FindTombstone(schema.HashName(bucket, name)).ChangedAt)
+	}
+	return t.checkUnchangedSince(fmt.Sprintf("bucket %q", bucket), changedAt)
+}
+
+// recordBucketChange is checkBucketUnchanged that then renews the tombstones.
 func (t *Rules) recordBucketChange(bucket string, predecessorDeletedAt catalog.Position, names ...string) error {
-	if t.hasChangeLimits() {
-		changedAt := predecessorDeletedAt
-		for _, name := range names {
-			changedAt = max(changedAt, t.FindTombstone(schema.HashName(bucket, name)).ChangedAt)
-		}
-		if err := t.checkUnchangedSince(fmt.Sprintf("bucket %q", bucket), changedAt); err != nil {
-			return err
-		}
+	if err := t.checkBucketUnchanged(bucket, predecessorDeletedAt, names...); err != nil {
+		return err
 	}
 	for _, name := range names {
 		t.storeTombstone(bucket, name, nil)

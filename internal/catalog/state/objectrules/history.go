@@ -39,6 +39,9 @@ func (t *Rules) removeHistoryEntry(bucket *schema.BucketRecord, entry *schema.Hi
 	}
 	t.countHistoryEntry(bucket, entry, -1)
 	t.markVersionChanged(bucket.Name, entry.Key, entry.Object, true)
+	if t.Request != nil && entry.Object != nil {
+		t.resumeExpiry(bucket, entry)
+	}
 }
 
 func (t *Rules) countHistoryEntry(bucket *schema.BucketRecord, entry *schema.HistoryRecord, sign int64) {

@@ -39,7 +39,7 @@ func (t *Rules) EndLocks(ends []schema.LockEnd) {
 		case entry.Object.Lock.IsWithdrawn:
 			t.purgeWithdrawnVersion(bucket, entry)
 		case t.isExpired(bucket, entry):
-			t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
+			t.expireVersion(bucket, entry)
 		}
 		markerBudget = t.expireOldestMarkers(bucket, end.Key, markerBudget)
 		t.storeBucket(bucket)
@@ -52,10 +52,12 @@ func (t *Rules) EndLocks(ends []schema.LockEnd) {
 	}
 }
 
-// expireOldestMarkers destroys the due delete markers of key that hide no version any more. It returns what is left of budget.
+// expireOldestMarkers destroys the due delete markers of key that hide no version any more, and from format 6 on the aliases between them.
+// It returns what is left of budget.
 func (t *Rules) expireOldestMarkers(bucket *schema.BucketRecord, key string, budget int) int {
 	for _, entry := range t.ScanHistoryFromOldest(bucket.Name, key, 0) {
-		if budget == 0 || entry.Marker == nil || !t.isExpired(bucket, entry) {
+		isAlias := entry.Alias != nil && t.HasFormat6()
+		if budget == 0 || entry.Marker == nil && !isAlias || !t.isExpired(bucket, entry) {
 			break
 		}
 		t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
@@ -72,12 +74,41 @@ func (t *Rules) isExpired(bucket *schema.BucketRecord, entry *schema.HistoryReco
 func (t *Rules) expireHistoryEntry(bucket *schema.BucketRecord, entry *schema.HistoryRecord) {
 	if entry.Marker != nil && bucket.HasLocks {
 		end := schema.MakePrefixEnd(schema.MakeNamePrefix(schema.TableHistory, bucket.Name, entry.Key))
-		for range queries.ScanRecords[schema.HistoryRecord](&t.View, schema.MakeNextKey(schema.MakeHistoryKey(bucket.Name, entry.Key, entry.Sequence)), end) {
+		for _, older := range queries.ScanRecords[schema.HistoryRecord](&t.View, schema.MakeNextKey(schema.MakeHistoryKey(bucket.Name, entry.Key, entry.Sequence)), end) {
+			// Release 0.5.0 may have left an alias or a marker that no lock holds any more.
+			if older.Object == nil && !t.startsWithVersion(bucket, entry.Key) {
+				t.resumeExpiry(bucket, entry)
+			}
 			return
 		}
 	}
-	if !t.destroyVersion(bucket, entry, catalog.AuditExpireVersion) {
+	if !t.expireVersion(bucket, entry) {
 		t.scheduleLockEnd(bucket, entry)
+	}
+}
+
+// startsWithVersion reports whether the oldest entry of the history of key is a version.
+func (t *Rules) startsWithVersion(bucket *schema.BucketRecord, key string) bool {
+	for _, oldest := range t.ScanHistoryFromOldest(bucket.Name, key, 0) {
+		return oldest.Object != nil
+	}
+	return false
+}
+
+// expireVersion is destroyVersion for a due entry. The aliases of a version are older, and so have usually expired before.
+func (t *Rules) expireVersion(bucket *schema.BucketRecord, entry *schema.HistoryRecord) bool {
+	isDestroyed := t.destroyVersion(bucket, entry, catalog.AuditExpireVersion)
+	if isDestroyed && entry.Object != nil && t.HasFormat6() {
+		t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
+	}
+	return isDestroyed
+}
+
+// resumeExpiry makes EndLocks visit the key of a due entry at once. ExpireVersions has passed the entry, and those above it, because of a lock.
+func (t *Rules) resumeExpiry(bucket *schema.BucketRecord, entry *schema.HistoryRecord) {
+	if bucket.HasLocks && t.isExpired(bucket, entry) && t.HasFormat6() {
+		end := &schema.LockEnd{Bucket: bucket.Name, Key: entry.Key, Version: entry.GetSummary().ID}
+		t.StoreRecord(end.MakeKey(), end)
 	}
 }
 
@@ -115,7 +146,7 @@ func (s *purgeStep) withdrawVersion(entry *schema.HistoryRecord) {
 		s.response.WithdrawnCount++
 		// The lock log has got a record of each source.
 		for range s.ScanListedSegments(object.PartList) {
-			s.sourceCount++
+			s.ExtraCost++
 		}
 	}
 	s.response.Locked = append(s.response.Locked, catalog.LockedVersion{Key: entry.Key, Version: catalog.GetTag(object.Head), Lock: object.Lock})
@@ -123,7 +154,7 @@ func (s *purgeStep) withdrawVersion(entry *schema.HistoryRecord) {
 	s.lockedSources = append(s.lockedSources, catalog.PurgedSegment{Key: entry.Key, ID: lastSource})
 	if !s.isSourceCounted[lastSource] {
 		s.isSourceCounted[lastSource] = true
-		s.sourceCount += len(s.ListReferences(lastSource))
+		s.ExtraCost += len(s.ListReferences(lastSource))
 	}
 }
 

@@ -20,9 +20,6 @@ var PurgeTables = []byte{
 	schema.TableCompletedUpload,
 }
 
-// maxStepSourceCount is the number of sources and references of locked versions after which a step ends, from format 6 on.
-const maxStepSourceCount = 10_000
-
 // purgeStep removes up to catalog.MaxDeleteCount records.
 type purgeStep struct {
 	*Rules
@@ -32,8 +29,7 @@ type purgeStep struct {
 	removedCount int
 	// lockedSources holds the last source of each element of response.Locked.
 	lockedSources []catalog.PurgedSegment
-	// sourceCount counts toward maxStepSourceCount. It includes the references of each key of isSourceCounted.
-	sourceCount     int
+	// isSourceCounted has the last sources whose references are in ExtraCost.
 	isSourceCounted map[segment.ID]bool
 	holders         *queries.HolderSearch
 	// visitedKey is the key of the last history entry that the step has visited, and hasNewerEntry is set if that key keeps an
@@ -50,6 +46,10 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 		bucket = &schema.BucketRecord{Bucket: catalog.Bucket{Name: request.Bucket}, IsDeleted: true}
 	} else if err != nil {
 		return err
+	}
+	keepsMarkerCount := bucket.IsDeleted && t.HasFormat6()
+	if keepsMarkerCount {
+		bucket.PurgedKeyCount = t.GetPurgeMarkerCount(bucket.Name)
 	}
 	t.isPurging = true
 	step, tables := &purgeStep{Rules: t, selection: request, bucket: bucket}, PurgeTables
@@ -68,6 +68,8 @@ func (t *Rules) PurgeKeys(request *catalog.PurgeRequest) error {
 	}
 	if !bucket.IsDeleted {
 		t.storeBucket(bucket)
+	} else if keepsMarkerCount {
+		t.storePurgeMarkerCount(bucket)
 	}
 	t.storePurgeTombstone(request)
 	if len(request.Cursor) == 0 && t.Counters.AuditSequence == firstAuditSequence && t.HasFormat6() {
@@ -184,7 +186,7 @@ func (t *Rules) requireConfirmation(bucket, key string) {
 func purgeRecords[Record any](s *purgeStep, table byte, remove func(key []byte, record *Record)) {
 	lower, upper := queries.GetPurgeRange(table, s.selection)
 	for key, record := range queries.ScanRecords[Record](&s.View, lower, upper) {
-		if s.removedCount == catalog.MaxDeleteCount || s.sourceCount >= s.limitWork(maxStepSourceCount) {
+		if s.removedCount == catalog.MaxDeleteCount || s.IsOverCost() {
 			s.response.NextCursor = slices.Clone(key)
 			return
 		}
@@ -276,4 +278,11 @@ func (t *Rules) storePurgeTombstone(request *catalog.PurgeRequest) {
 	}
 	t.StoreRecord(schema.MakePurgeTombstoneKey(request.Bucket, prefix), &schema.PurgeTombstone{Position: t.Counters.Position, Time: t.Counters.Time})
 	t.Counters.LastPurgePosition = t.Counters.Position
+}
+
+// storePurgeMarkerCount spares the next bucket with the name of a deleted one a scan of its purge markers.
+func (t *Rules) storePurgeMarkerCount(bucket *schema.BucketRecord) {
+	if bucket.PurgedKeyCount > 0 && t.HasFormat6() {
+		t.StoreRecord(schema.MakeNameKey(schema.TablePurgeMarkerCount, bucket.Name), bucket.PurgedKeyCount)
+	}
 }

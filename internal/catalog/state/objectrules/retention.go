@@ -69,6 +69,7 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 	}
 	lastSource, partList := t.FindLastSource(due.Segment, due.PartList), due.PartList
 	references := t.ListReferences(lastSource)
+	t.ExtraCost += len(references)
 	isShared, isErasureAwaited := queries.HasOtherUser(references, due.Segment), isPurged || t.hasSharedPurge(due.Bucket, lastSource, references)
 	// A plain version is itself the source of its copies. A restore of a backup from before a move needs the moved version's head.
 	// A move through S3 is a copy and a delete. A head that a restore has not found may be lost, and would keep the status critical.
@@ -99,7 +100,7 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 			unregister(reference.Head, kept)
 			t.deletePages(reference.Head)
 			markDead(reference.Head)
-			if budget--; budget <= 0 {
+			if budget = t.SpendBudget(budget); budget <= 0 {
 				return 0
 			}
 		}
@@ -123,7 +124,7 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 				markDead(part.ID)
 			}
 			t.DeleteRecord(key)
-			if budget--; budget <= 0 {
+			if budget = t.SpendBudget(budget); budget <= 0 {
 				return 0
 			}
 		}

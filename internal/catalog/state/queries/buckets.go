@@ -22,13 +22,15 @@ func (v *View) ListBuckets(startAfter string, isVisible func(name string) bool) 
 
 func listNamedRecords[Record any](v *View, table byte, startAfter string, isVisible func(name string) bool) *catalog.Page[Record] {
 	page, scannedCount := new(catalog.Page[Record]), 0
-	for key, record := range ScanRecords[Record](v, schema.MakeNextKey(schema.MakeNameKey(table, startAfter)), schema.MakePrefixEnd(schema.MakeKey(table))) {
+	for key, value := range scanValues(v, schema.MakeNextKey(schema.MakeNameKey(table, startAfter)), schema.MakePrefixEnd(schema.MakeKey(table))) {
 		// The page ends on a visible name, so that its cursor reveals no other.
 		if page.IsTruncated = scannedCount >= catalog.MaxListLimit && len(page.Items) > 0; page.IsTruncated {
 			break
 		}
 		scannedCount++
 		if name := string(key[1:]); isVisible(name) {
+			record := new(Record)
+			v.decodeRecord(key, value, record)
 			page.Items, page.NextStartAfter = append(page.Items, *record), name
 		}
 	}

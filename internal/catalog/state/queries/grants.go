@@ -101,18 +101,21 @@ func (v *View) HasName(id segment.ID, key string, isInForce func(*grant.Name) bo
 // A version that was moved counts only while a key that isReadable accepts has its contents.
 // It reads at most catalog.MaxListLimit earlier versions of each kind.
 func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string, retention time.Duration, isReadable func(key string) bool) bool {
+	// Copies have the same part list and the same references.
+	isListed := map[uint64]bool{0: false}
 	hasSegment := func(head segment.ID, partList uint64) bool {
-		// The list of a version without a manifest has each part under its number.
-		var part schema.PartRecord
-		return head == id || partList != 0 && (v.LoadRecord(schema.MakeKey(schema.TablePart, partList, uint64(max(1, record.PartNumber))), &part) && part.ID == id ||
-			slices.Contains(slices.Collect(v.ScanListedSegments(partList)), id))
+		if _, isKnown := isListed[partList]; !isKnown && head != id {
+			isListed[partList] = v.hasListedSegment(partList, id, record)
+		}
+		return head == id || isListed[partList]
 	}
+	hasReadableUser := map[segment.ID]bool{}
 	reference := &catalog.KeyReference{Bucket: record.Descriptor.Bucket, Key: key}
 	if object := v.FindObject(reference.Bucket, key); object != nil && object.Lock.Permits(objectlock.UseUnderGrant, false) && (object.Tags == id || hasSegment(object.Head, object.PartList)) {
 		return true
 	}
 	allowsRead := func(head segment.ID, partList uint64) bool {
-		return hasSegment(head, partList) && !v.isMovedAway(reference.Bucket, head, partList, isReadable)
+		return hasSegment(head, partList) && !v.isMovedAway(reference.Bucket, head, partList, isReadable, hasReadableUser)
 	}
 	prefix, retiredCount := schema.MakeNamePrefix(schema.TableRetired, reference.Bucket, key), 0
 	for recordKey, retired := range ScanRecords[schema.RetiredRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
@@ -128,6 +131,33 @@ func (v *View) IsInUse(id segment.ID, record *catalog.SegmentRecord, key string,
 		}
 	}
 	return false
+}
+
+// hasListedSegment reports whether partList has the segment id with record.
+func (v *View) hasListedSegment(partList uint64, id segment.ID, record *catalog.SegmentRecord) bool {
+	// The list of a version without a manifest has each part under its number.
+	var part schema.PartRecord
+	if v.LoadRecord(schema.MakeKey(schema.TablePart, partList, uint64(max(1, record.PartNumber))), &part) && part.ID == id {
+		return true
+	}
+	isFirst := true
+	for listed := range v.ScanListedSegments(partList) {
+		if listed == id {
+			return true
+		}
+		// All segments of a list are of one upload, so only one list of a key is read to its end.
+		if isFirst && !v.isOfUpload(listed, record.Upload) {
+			return false
+		}
+		isFirst = false
+	}
+	return false
+}
+
+// isOfUpload is also true for a segment that is not registered.
+func (v *View) isOfUpload(id segment.ID, upload catalog.UploadID) bool {
+	record := v.FindSegment(id)
+	return record == nil || record.Record.Upload == upload
 }
 
 // ListUnnamedSegments returns the segments of whole current versions that have no statement for their key which isNamed accepts.

@@ -129,6 +129,9 @@ func addHolders(page *catalog.PurgedPage, request *catalog.ListPurgedRequest, ho
 
 // hasKeylessRetention reports whether a segment of bucket is in a retention that began in format 1. It may be of any key.
 func (v *View) hasKeylessRetention(bucket string) bool {
+	if !v.GetCluster().Map.Origin.PredatesFormat4() {
+		return false
+	}
 	counters := v.GetCounters()
 	lower := append(schema.MakeKey(schema.TableQueue), counters.QueueCursor[min(1, len(counters.QueueCursor)):]...)
 	for _, due := range ScanRecords[schema.Task](v, lower, schema.MakeKey(schema.TableQueue, uint64(counters.Clock+catalog.MaxRetention+1))) {
@@ -178,12 +181,12 @@ func (v *View) FindPurgeMarker(bucket *schema.BucketRecord, key string, kind cat
 	return marker
 }
 
-func (v *View) CountPurgeMarkers(bucket string) (count int64) {
-	prefix := schema.MakeBucketPrefix(schema.TablePurgeMarker, bucket)
-	for range ScanRecords[catalog.Timestamp](v, prefix, schema.MakePrefixEnd(prefix)) {
-		count++
+// GetPurgeMarkerCount takes a bucket that does not exist. It counts the markers only if the bucket was deleted before format 6.
+func (v *View) GetPurgeMarkerCount(bucket string) (count int64) {
+	if v.LoadRecord(schema.MakeNameKey(schema.TablePurgeMarkerCount, bucket), &count) {
+		return count
 	}
-	return count
+	return int64(v.CountKeys(schema.MakeBucketPrefix(schema.TablePurgeMarker, bucket)))
 }
 
 // FindPurgeRequest is FindPurgeMarker that also gives an unmatched marker to a key that has had no version since the purge of one of

@@ -48,10 +48,17 @@ func (v *View) ListSegmentReferences(request *catalog.ReferencesRequest) *catalo
 			return page
 		}
 	}
+	entryCount := 0
 	prefix = schema.MakeBucketPrefix(schema.TableHistory, request.Bucket)
 	for key, entry := range ScanRecords[schema.HistoryRecord](v, getStart(prefix), schema.MakePrefixEnd(prefix)) {
 		reference := catalog.SegmentReference{Key: entry.Key, KeptVersion: new(entry.GetSummary().ID), Tags: findTags(entry.Object)}
 		if entry.Object != nil && !addReference(key, reference, entry.Object.Head, entry.Object.PartList) {
+			break
+		}
+		// A history may have any number of delete markers, which add nothing to the page.
+		entryCount++
+		if entryCount == maxPageReadCount {
+			page.NextCursor = schema.MakeNextKey(slices.Clone(key))
 			break
 		}
 	}

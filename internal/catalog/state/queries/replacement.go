@@ -24,9 +24,15 @@ func (v *View) IsWrittenAfterRecentPurge(key *catalog.KeyReference) bool {
 	return object == nil || object.ModifiedAt >= bucket.RecentPurgesStartedAt
 }
 
+// HasRetiredVersion assumes one after catalog.MaxListLimit retired segments of uploads.
 func (v *View) HasRetiredVersion(key *catalog.KeyReference) bool {
+	retiredCount := 0
 	prefix := schema.MakeNamePrefix(schema.TableRetired, key.Bucket, key.Key)
 	for recordKey, retired := range ScanRecords[schema.RetiredRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
+		retiredCount++
+		if retiredCount > catalog.MaxListLimit {
+			return true
+		}
 		// A replaced part and the metadata of a completed upload belong to an upload, and have no part list.
 		if segment := v.FindSegment(schema.GetLastSegmentID(recordKey)); retired.PartList != 0 || segment == nil || segment.Record.Upload == (catalog.UploadID{}) {
 			return true

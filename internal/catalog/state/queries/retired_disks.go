@@ -1,9 +1,6 @@
 package queries
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
@@ -15,6 +12,11 @@ import (
 
 // ListRetiredDisks omits a disk that has returned to its server.
 func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
+	return v.ListRetiredDiskPage(new(catalog.RetiredDisksRequest))
+}
+
+// ListRetiredDiskPage is ListRetiredDisks for the disks that request selects.
+func (v *View) ListRetiredDiskPage(request *catalog.RetiredDisksRequest) *catalog.RetiredDisks {
 	cluster := v.GetCluster()
 	list, current := new(catalog.RetiredDisks), CollectCurrentDisks(&cluster.Map)
 	list.RestoredTo = cluster.RestoredTo
@@ -25,16 +27,18 @@ func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 	if list.KeysRenewedAt = catalog.Timestamp(cluster.Renewal.CompletedStartTime); list.KeysRenewedAt != 0 {
 		exposingKeys, list.ExposedKeyIndexCount = v.findExposingDisks(current, list.KeysRenewedAt)
 	}
-	for key := range ScanRecords[bool](v, schema.MakeKey(schema.TableRetiredDisk), schema.MakePrefixEnd(schema.MakeKey(schema.TableRetiredDisk))) {
+	for key := range ScanRecords[bool](v, schema.MakeKey(schema.TableRetiredDisk, uint64(request.FirstID)), schema.MakePrefixEnd(schema.MakeKey(schema.TableRetiredDisk))) {
+		if request.IsPaged && len(list.Disks) == catalog.MaxSegmentBatchSize {
+			list.NextID = topology.DiskID(schema.GetLastNumber(key))
+			break
+		}
 		if id := topology.DiskID(schema.GetLastNumber(key)); !current[id] {
 			disk := v.GetRetiredDisk(id)
 			disk.ExposesFiles, disk.HasOnlyOldKeys = exposing[id], exposing[id] && list.KeysRenewedAt != 0 && !exposingKeys[id]
 			list.Disks = append(list.Disks, *disk)
 		}
 	}
-	slices.SortFunc(list.Disks, func(a, b catalog.RetiredDisk) int {
-		return cmp.Or(cmp.Compare(a.RetiredAt, b.RetiredAt), cmp.Compare(a.ID, b.ID))
-	})
+	list.SortDisks()
 	return list
 }
 
@@ -42,6 +46,7 @@ func (v *View) ListRetiredDisks() *catalog.RetiredDisks {
 // that they hold. It reads only the disks that the placements' histories name, which excludes the destroyed ones.
 func (v *View) findExposingDisks(current map[topology.DiskID]bool, since catalog.Timestamp) (exposing map[topology.DiskID]bool, maxIndexCount int) {
 	exposing = map[topology.DiskID]bool{}
+	disks := map[topology.DiskID]*catalog.RetiredDisk{}
 	for key, history := range ScanRecords[schema.PlacementHistory](v, schema.MakeKey(schema.TablePlacementHistory), schema.MakePrefixEnd(schema.MakeKey(schema.TablePlacementHistory))) {
 		for oldest := range ScanAfter[schema.IndexRecord](v, schema.TableIndex, schema.GetLastNumber(key), 0) {
 			var exposed mrlrc.ShareSet
@@ -49,7 +54,10 @@ func (v *View) findExposingDisks(current map[topology.DiskID]bool, since catalog
 				if schema.GetLastNumber(oldest) > lastSequence || current[id] {
 					continue
 				}
-				if disk := v.GetRetiredDisk(id); disk.Server != nil && disk.RetiredAt >= since {
+				if disks[id] == nil {
+					disks[id] = v.GetRetiredDisk(id)
+				}
+				if disk := disks[id]; disk.Server != nil && disk.RetiredAt >= since {
 					exposing[id] = true
 					exposed.Add(disk.ShareIndex)
 				}

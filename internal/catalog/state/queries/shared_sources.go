@@ -62,18 +62,23 @@ func HasOtherUser(references []Reference, head segment.ID) bool {
 }
 
 // isMovedAway reports whether the version of head was moved, and no key that isReadable accepts has its sources in its current version.
-func (v *View) isMovedAway(bucket string, head segment.ID, partList uint64, isReadable func(key string) bool) bool {
+// hasReadableUser caches the latter by last source.
+func (v *View) isMovedAway(bucket string, head segment.ID, partList uint64, isReadable func(key string) bool, hasReadableUser map[segment.ID]bool) bool {
 	lastSource := v.FindLastSource(head, partList)
 	if own := new(schema.ReferenceRecord); !v.LoadRecord(schema.MakeReferenceKey(lastSource, head), own) || !own.IsMoved {
 		return false
 	}
-	return !slices.ContainsFunc(v.ListReferences(lastSource), func(reference Reference) bool {
+	if hasUser, isKnown := hasReadableUser[lastSource]; isKnown {
+		return !hasUser
+	}
+	hasReadableUser[lastSource] = slices.ContainsFunc(v.ListReferences(lastSource), func(reference Reference) bool {
 		if reference.IsEnded {
 			return false
 		}
 		object := v.FindObject(bucket, reference.Key)
 		return object != nil && object.Head == reference.Head && object.Lock.Permits(objectlock.UseUnderGrant, false) && isReadable(reference.Key)
 	})
+	return !hasReadableUser[lastSource]
 }
 
 // listFormerKeys returns one page of the keys in table, TableRetired or TableFormerKey, whose former sources another version still uses.

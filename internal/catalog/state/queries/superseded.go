@@ -7,8 +7,12 @@ import (
 	"github.com/tinmoor/coset/internal/topology"
 )
 
-// maxSupersededScanLength limits the tasks and parts that ListSupersededSegments reads.
-const maxSupersededScanLength = 1 << 17
+const (
+	// maxSupersededScanLength limits the tasks and parts that ListSupersededSegments reads.
+	maxSupersededScanLength = 1 << 17
+	// maxSupersededReadCount also counts their references.
+	maxSupersededReadCount = 4 * maxSupersededScanLength
+)
 
 // ListSupersededSegments returns the segments whose death retireSegments has scheduled.
 func (v *View) ListSupersededSegments() *catalog.SupersededSegments {
@@ -28,11 +32,19 @@ func (v *View) ListSupersededSegments() *catalog.SupersededSegments {
 		result.IsTruncated = scanLength == maxSupersededScanLength
 		return !result.IsTruncated
 	}
+	// The copies of a file have the same references.
+	v.cacheReferences()
+	defer v.dropReferenceCache()
+	readLimit := v.Work.ReadCount + maxSupersededReadCount
 	start := schema.MakeKey(schema.TableQueue)
 	if cursor := v.GetCounters().QueueCursor; cursor != nil {
 		start = cursor
 	}
 	for _, scheduled := range ScanRecords[schema.Task](v, start, schema.MakePrefixEnd(schema.MakeKey(schema.TableQueue))) {
+		if v.Work.ReadCount > readLimit {
+			result.IsTruncated = true
+			break
+		}
 		lastSource := v.FindLastSource(scheduled.Segment, scheduled.PartList)
 		isShared := HasOtherUser(v.ListReferences(lastSource), scheduled.Segment)
 		if isShared && lastSource == scheduled.Segment {

@@ -25,7 +25,8 @@ type versionListing struct {
 	resumed   timedPosition
 	undeleted []*schema.HistoryRecord
 	// resumedLatest is the latest entry of the key of resumed, or nil.
-	resumedLatest *schema.HistoryRecord
+	resumedLatest   *schema.HistoryRecord
+	newerEntryCount int
 }
 
 // ListVersions returns one page of a bucket's versions and delete markers.
@@ -48,6 +49,10 @@ func (v *View) ListVersions(request *catalog.ListVersionsRequest) (*catalog.List
 			l.fillPage()
 		})
 	})
+	if l.newerEntryCount > MaxScannedRecordCount {
+		return nil, errcode.New(errcode.Invalid, "key %q has got more than %d versions and delete markers since the previous page; start the listing again",
+			request.StartAfter, MaxScannedRecordCount)
+	}
 	return &l.response, nil
 }
 

@@ -52,7 +52,7 @@ func (l *versionListing) seekTimedPosition(position timedPosition) {
 	}
 	l.resumed, l.resumedLatest = position, l.FindLatestEntry(bucket, key)
 	for entry := range l.ScanEntriesAbove(bucket, key, position.sequence) {
-		if entry.GetStartTime() <= position.listedUntil {
+		if entry.GetStartTime() <= position.listedUntil || !l.countNewerEntry() {
 			break
 		}
 		if entry.Object != nil && len(entry.Object.Aliases) > 0 && l.wasUnlisted(entry.Object.Aliases) {
@@ -62,6 +62,12 @@ func (l *versionListing) seekTimedPosition(position timedPosition) {
 	slices.Reverse(l.undeleted)
 	l.objects.SeekGE(objectStart)
 	l.history.SeekGE(schema.MakeHistoryKey(bucket, key, position.sequence))
+}
+
+// countNewerEntry reports whether the listing may read another entry that its key has got since the previous page.
+func (l *versionListing) countNewerEntry() bool {
+	l.newerEntryCount++
+	return l.newerEntryCount <= MaxScannedRecordCount
 }
 
 // wasUnlisted reports whether the version with aliases may have been behind the position. Its oldest aliases may have been dropped.
@@ -74,7 +80,7 @@ func (l *versionListing) wasUnlisted(aliases []uint64) bool {
 func (l *versionListing) findSequenceOfPromoted(key string, position timedPosition) uint64 {
 	for isValid := l.history.SeekLT(schema.MakeHistoryKey(l.request.Bucket, key, position.sequence)); isValid; isValid = l.history.Prev() {
 		var entry schema.HistoryRecord
-		if !l.decodeRecord(l.history.Key(), l.history.Value(), &entry) || entry.Key != key || entry.GetStartTime() > position.startTime {
+		if !l.decodeRecord(l.history.Key(), l.history.Value(), &entry) || entry.Key != key || entry.GetStartTime() > position.startTime || !l.countNewerEntry() {
 			break
 		}
 		position.sequence = entry.Sequence

@@ -27,6 +27,10 @@ type View struct {
 	// referenceCache is nil unless cacheReferences was called.
 	referenceCache map[segment.ID][]Reference
 	isFormat6Known bool
+	// skippedCount counts the deleted records that all scans have stepped over. sparsestScan has stepped over the most.
+	skippedCount             int
+	sparsestScan             *KeyRange
+	sparsestScanSkippedCount int
 }
 
 // Work counts what a View has read. It is equal on voters of one release with equal states, so a query may end its page by it.
@@ -102,16 +106,40 @@ func (v *View) useIterator(lower, upper []byte, use func(*pebble.Iterator)) {
 	if v.RecordError(lower, err) {
 		use(iterator)
 		stats := iterator.Stats()
-		v.Work.ReadCount += stats.ForwardSeekCount[pebble.InterfaceCall] + stats.ReverseSeekCount[pebble.InterfaceCall] +
+		readCount := stats.ForwardSeekCount[pebble.InterfaceCall] + stats.ReverseSeekCount[pebble.InterfaceCall] +
 			stats.ForwardStepCount[pebble.InterfaceCall] + stats.ReverseStepCount[pebble.InterfaceCall]
+		v.Work.ReadCount += readCount
+		skippedCount := max(0, int(stats.InternalStats.PointCount)-readCount)
+		v.skippedCount += skippedCount
 		if stats.InternalStats.PointCount > MaxScannedRecordCount {
-			v.SparseRange = &KeyRange{Start: lower, End: upper}
-			if iterator.Valid() {
-				v.SparseRange.End = schema.MakeNextKey(iterator.Key())
-			}
+			v.SparseRange = getScannedRange(iterator, lower, upper)
+		}
+		if skippedCount > v.sparsestScanSkippedCount {
+			v.sparsestScanSkippedCount = skippedCount
+			v.sparsestScan = getScannedRange(iterator, lower, upper)
 		}
 		v.RecordError(lower, iterator.Close())
 	}
+}
+
+// getScannedRange returns the part of [lower, upper) up to the position of iterator.
+func getScannedRange(iterator *pebble.Iterator, lower, upper []byte) *KeyRange {
+	if iterator.Valid() {
+		upper = schema.MakeNextKey(iterator.Key())
+	}
+	return &KeyRange{Start: lower, End: upper}
+}
+
+// maxSkippedRecordCount is about 0.1 s of steps over deleted records.
+const maxSkippedRecordCount = 1 << 20
+
+// FindRepeatedSparseRange returns the range with the most deleted records if all scans together have stepped over too many, or nil.
+// A command that deletes the newest versions of a key steps over the earlier ones once for each.
+func (v *View) FindRepeatedSparseRange() *KeyRange {
+	if v.skippedCount < maxSkippedRecordCount {
+		return nil
+	}
+	return v.sparsestScan
 }
 
 // ScanRecords yields the records with keys in [lower, upper). A key is valid until the next one.
@@ -126,6 +154,25 @@ func ScanRecords[Record any](v *View, lower, upper []byte) iter.Seq2[[]byte, *Re
 			}
 		})
 	}
+}
+
+// scanValues is ScanRecords that leaves the values encoded. A value is valid until the next one.
+func scanValues(v *View, lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return func(yield func([]byte, []byte) bool) {
+		v.useIterator(lower, upper, func(iterator *pebble.Iterator) {
+			for isValid := iterator.First(); isValid && yield(iterator.Key(), iterator.Value()); {
+				isValid = iterator.Next()
+			}
+		})
+	}
+}
+
+// CountKeys returns the number of records whose key starts with prefix.
+func (v *View) CountKeys(prefix []byte) (count int) {
+	for range scanValues(v, prefix, schema.MakePrefixEnd(prefix)) {
+		count++
+	}
+	return count
 }
 
 // scanRecordsBackward is ScanRecords in descending order.

@@ -8,6 +8,9 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
+// TablePurgeMarkerCount maps a deleted bucket to its catalog.Bucket.PurgedKeyCount. It is empty before format 6.
+const TablePurgeMarkerCount = 164
+
 // PurgedRecord exists from the purge of a segment until its erasure is confirmed, so that a repeated purge finds it.
 type PurgedRecord struct {
 	_      struct{} `cbor:",toarray"`

@@ -95,6 +95,8 @@ type BucketRecord struct {
 	// PredecessorDeletedAt is the position at which the last bucket of this name was deleted, or 0.
 	PredecessorDeletedAt catalog.Position `cbor:"40,keyasint,omitempty"`
 	Changes              ChangeLogBounds  `cbor:"120,keyasint,omitzero"`
+	// RevokedThrough is the grant ID up to which an unfinished deletion of the bucket has revoked all, or nil. It needs format 6.
+	RevokedThrough []byte `cbor:"160,keyasint,omitempty"`
 }
 
 // Charge is the file bytes that one lab has in a version or an upload.

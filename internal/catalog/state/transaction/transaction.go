@@ -28,6 +28,9 @@ type Transaction struct {
 	Request         *commands.Request // nil for the leader's own commands
 	Result          commands.Result
 	IsClusterEdited bool
+	// ExtraCost counts the records that a command has visited beside those that its budget counts, such as the references and the
+	// name statements of one segment. From format 6 on, results depend on it.
+	ExtraCost int
 }
 
 // EditCluster returns a copy of the cluster record with the next map version, which the command may
@@ -45,6 +48,20 @@ func (t *Transaction) EditCluster() *schema.ClusterRecord {
 // HasFormat6 reports whether no voter of release 0.5.0 applies the command. Every difference from that release in what a command
 // stores or returns depends on it. It ignores ClusterRecord.FormatVersion, which a leader of that release also raises.
 func (t *Transaction) HasFormat6() bool { return t.Cluster.Map.HasFormat6() }
+
+// maxExtraCost is the ExtraCost at which a command leaves its remaining work to the next one.
+const maxExtraCost = 10_000
+
+// SpendBudget returns what is left of budget after one more record or task. That is 0 once ExtraCost has reached its limit.
+func (t *Transaction) SpendBudget(budget int) int {
+	if t.IsOverCost() {
+		return 0
+	}
+	return budget - 1
+}
+
+// IsOverCost reports whether ExtraCost has reached its limit. Before format 6 it has none.
+func (t *Transaction) IsOverCost() bool { return t.ExtraCost >= maxExtraCost && t.HasFormat6() }
 
 func (t *Transaction) SetRefusal(err error) {
 	t.Result.Code, t.Result.Message = errcode.GetCode(err), err.Error()
