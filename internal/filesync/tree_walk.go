@@ -141,8 +141,8 @@ func (t *TreeTransfer) ReportOmittedKey(client *coset.Client, source objectpath.
 	if prefix == source.Key {
 		return nil
 	}
-	_, err := client.Stat(t.Ctx, source.Bucket, source.Key)
-	if errors.Is(err, coset.ErrNotFound) {
+	info, err := client.Stat(t.Ctx, source.Bucket, source.Key)
+	if errors.Is(err, coset.ErrNotFound) || !info.Lock.IsUsable() {
 		return nil
 	} else if err == nil {
 		t.recordResult(errcode.New(errcode.Invalid, "%s is a key as well as a prefix, and was omitted; transfer it without -r, "+

@@ -121,7 +121,7 @@ func (g *Gateway) evaluateWriteHeaders(r *request, headers etagConditions) (writ
 	if ifMatch == "" && ifNoneMatch == "" {
 		return writeConditions{}, nil
 	}
-	info, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	info, err := g.statForCondition(r, r.key, coset.VersionID{})
 	switch {
 	case errors.Is(err, coset.ErrNotFound) && ifMatch == "":
 		return writeConditions{coset.Conditions{IfNoneMatch: true}, ifNoneMatch != "*"}, nil

@@ -179,7 +179,7 @@ func (g *Gateway) resolveDeletion(r *request, target deleteTarget, getBucket fun
 	if err != nil || (target.ETag == "" || target.ETag == "*") && target.Size == "" && target.LastModifiedTime == "" {
 		return deletion, err
 	}
-	info, err := g.client.StatVersion(r.Context(), r.bucket, target.Key, version)
+	info, err := g.statForCondition(r, target.Key, version)
 	if _, isMarker := coset.GetDeleteMarker(err); isMarker {
 		return deletion, errPreconditionFailed
 	} else if err != nil {

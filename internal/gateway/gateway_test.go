@@ -46,6 +46,7 @@ func TestGateway(t *testing.T) {
 		"ranges-with-static-keys": checkRangesWithStaticKeys, "ranges-with-tokens": checkRangesWithTokens, "version-regions": checkVersionRegions,
 		"ranges-after-metadata-update": checkRangesAfterMetadataUpdate,
 		"ranges-after-deletion":        checkRangesAfterDeletion, "ranges-of-kept-versions": checkRangesOfKeptVersions, "unpinned-ranges": checkUnpinnedRanges,
+		"withdrawn-version":       checkWithdrawnVersionIsAbsent,
 		"purge-of-encoded-copies": checkPurgeNamesEncodedCopies,
 		"overwrite-during-copy":   checkOverwriteDuringCopy, "copies-onto-source": checkCopiesOntoSource, "shared-copies": checkCopySharesItsSource,
 		"copies-keep-file-mode": checkCopiesKeepFileMode, "metadata-round-trip": checkMetadataRoundTrip,

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"time"
@@ -20,6 +21,15 @@ func (r *request) checkNotWithdrawn(info coset.ObjectInfo) error {
 		return s3error.AccessDenied.Errorf("The key was purged, and only its lock keeps this version. Reading or tagging it needs the admin action.")
 	}
 	return nil
+}
+
+// statForCondition returns the version on which a condition is evaluated. A key whose current version is withdrawn has none.
+func (g *Gateway) statForCondition(r *request, key string, version coset.VersionID) (coset.ObjectInfo, error) {
+	info, err := g.client.StatVersion(r.Context(), r.bucket, key, version)
+	if err == nil && version == (coset.VersionID{}) && !info.Lock.IsUsable() {
+		return coset.ObjectInfo{}, fmt.Errorf("key %q was purged: %w", key, coset.ErrNotFound)
+	}
+	return info, err
 }
 
 // parseWrittenLock sets r.lock from the headers of a write. It refuses before the upload what the commit would refuse.

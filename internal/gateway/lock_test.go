@@ -85,3 +85,34 @@ func checkDefaultRetention(f *fixture) {
 	f.requireError("AccessDenied", "DELETE", version, nil)
 	f.requireStatus(http.StatusNoContent, "DELETE", version, nil, "X-Amz-Bypass-Governance-Retention", "true")
 }
+
+// checkWithdrawnVersionIsAbsent sends every call that depends on a version, with the admin action.
+func checkWithdrawnVersionIsAbsent(f *fixture) {
+	f.bucket += "-enabled"
+	f.requireStatus(http.StatusOK, "PUT", "", nil, s3lock.BucketHeader, "true")
+	const key = "patient/reads"
+	response := f.requireStatus(http.StatusOK, "PUT", key, []byte("ACGT"), s3lock.LegalHoldHeader, "ON")
+	etag := response.Header.Get("ETag")
+	version := "?versionId=" + response.Header.Get("x-amz-version-id")
+	_, err := f.client.Purge(f.Context(), f.bucket, key, coset.PurgeOptions{})
+	require.ErrorIs(f, err, coset.ErrLocked)
+
+	for _, query := range []string{"", "?delimiter=/", "?list-type=2", "?list-type=2&delimiter=/"} {
+		require.NotContains(f, string(f.requireStatus(http.StatusOK, "GET", query, nil).Body), "patient")
+	}
+	upload := f.createUpload(key)
+	for _, source := range []string{f.bucket + "/" + key, f.bucket + "/" + key + version} {
+		f.requireError("AccessDenied", "PUT", "copy", nil, "X-Amz-Copy-Source", source)
+		f.requireError("AccessDenied", "PUT", key, nil, "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE")
+		f.requireError("AccessDenied", "PUT", upload+"&partNumber=1", nil, "X-Amz-Copy-Source", source)
+	}
+	completion := formatCompletion(f.putPart(upload, 1, []byte("N")))
+	for _, condition := range []string{etag, "*"} {
+		f.requireError("NoSuchKey", "PUT", key, []byte("N"), "If-Match", condition)
+		f.requireError("NoSuchKey", "POST", upload, completion, "If-Match", condition)
+	}
+	f.requireStatus(http.StatusOK, "PUT", key, []byte("N"), "If-None-Match", "*")
+	member := f.signWithLimits(memberActions)
+	member.requireContents(key, []byte("N"))
+	member.requireError("AccessDenied", "GET", key+version, nil)
+}

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -162,10 +163,16 @@ func (m *withdrawalModel) requireRefusedMutations(key string, id catalog.Tag) {
 	rewrite.Commit.Condition = catalog.Condition{IfMatch: &id, IsRewrite: true}
 	completion := m.prepareCompletion(key)
 	completion.CompleteUpload.Condition.IfMatch = &id
+	encodedCopy := makeCommit("copy", m.newSegment(object.Size))
+	encodedCopy.Commit.Source = &catalog.CopySource{Bucket: testBucket, Key: key, Version: id}
 	mutations := []catalog.Mutation{
 		rewrite, completion,
 		m.makeConditionalCommit(key, catalog.Condition{IfMatch: &id}),
 		m.makeConditionalCommit(key, catalog.Condition{IfMatch: &id, KeepsContents: true}),
+		m.makeConditionalCommit(key, catalog.Condition{IfMatch: &id, IsAppend: true}),
+		encodedCopy,
+		{RecordPartSource: &catalog.PartSourceRequest{Upload: completion.CompleteUpload.Upload, Source: *encodedCopy.Commit.Source}},
+		{SetFileTime: &catalog.SetFileTimeRequest{Bucket: testBucket, Key: key, Version: id, FileTime: 1}},
 		m.makeVersionCopy(key, object, "copy", false),
 		m.makeVersionCopy(key, object, "copy", true),
 		{Undelete: &catalog.UndeleteRequest{Bucket: testBucket, Key: key, Version: id}},
@@ -204,6 +211,17 @@ func (m *withdrawalModel) requireRefusedReads(key string, id catalog.Tag) {
 	}
 }
 
+// restoreEarlierState requires that each withdrawn version that exists after the restore of a recent backup is still withdrawn.
+func (m *withdrawalModel) restoreEarlierState(copied copiedLockLog) {
+	m.findWithdrawnVersions()
+	m.restoreLog(m.log[:len(m.log)-m.random.IntN(40)])
+	m.mergeLocks(copied)
+	m.copyLockLog(copied)
+	m.releaseLostShares()
+	clear(m.versions)
+	maps.DeleteFunc(m.withdrawn, func(id catalog.Tag, version *lockedVersion) bool { return m.findVersionRecord(version.key, id) == nil })
+}
+
 func TestNoRequestUsesWithdrawnVersion(t *testing.T) {
 	for seed := range uint64(3) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
@@ -211,8 +229,13 @@ func TestNoRequestUsesWithdrawnVersion(t *testing.T) {
 			locks := &lockModel{newLockHarness(t), rand.New(rand.NewPCG(seed, 1)), map[catalog.Tag]*lockedVersion{}}
 			m := &withdrawalModel{lockModel: locks, withdrawn: map[catalog.Tag]*lockedVersion{}}
 			m.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: &objectlock.DefaultRetention{Mode: objectlock.Governance, DayCount: 2}})
-			for range 300 {
+			copied := copiedLockLog{}
+			for step := range 300 {
 				m.runStep()
+				m.copyLockLog(copied)
+				if step%100 == 50 {
+					m.restoreEarlierState(copied)
+				}
 				ids := m.findWithdrawnVersions()
 				if len(ids) == 0 {
 					continue

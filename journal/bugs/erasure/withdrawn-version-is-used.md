@@ -22,4 +22,5 @@ The purge could instead have moved the version behind a delete marker, so that n
 
 **Remains.** Until the upgrade has ended, only the client's undelete has the fix. Clients of 0.5.0 can show a directory behind more than 10,000 withdrawn versions.
 
-**Test.** `TestNoRequestUsesWithdrawnVersion` sends every mutation and read that names a version, in random histories. The other tests of `withdrawal_test.go` in `internal/catalog/state` have each case.
+**Test.** `TestNoRequestUsesWithdrawnVersion` sends every mutation and read that names a version, in random histories with restores. The other tests of `withdrawal_test.go` in `internal/catalog/state` have each case,
+and the gateway's `withdrawn-version` has the S3 calls. `TestOnlyItsOwnersTestTheWithdrawnFlag` keeps the rule in one place.

@@ -63,7 +63,7 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 
 // checkAppend applies catalog.Condition.IsAppend to previous, which may be nil.
 func (t *Rules) checkAppend(bucket *schema.BucketRecord, key string, previous *schema.ObjectRecord, condition catalog.Condition) error {
-	if previous == nil || previous.Lock.IsWithdrawn {
+	if t.SelectUsable(previous, objectlock.UseAsSource) == nil {
 		return catalog.NewLookupError(errcode.NotFound, bucket.Name, key)
 	}
 	return t.checkSourceTags(key, previous, condition)

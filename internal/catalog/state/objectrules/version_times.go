@@ -2,6 +2,7 @@ package objectrules
 
 import (
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -28,7 +29,7 @@ func (t *Rules) SetFileTime(request *catalog.SetFileTimeRequest) error {
 		return err
 	}
 	object := t.FindObject(bucket.Name, request.Key)
-	if object == nil || object.Lock.IsWithdrawn {
+	if t.SelectUsable(object, objectlock.UseAsCondition) == nil {
 		return catalog.NewLookupError(errcode.NotFound, bucket.Name, request.Key)
 	}
 	if catalog.GetTag(object.Head) != request.Version {
