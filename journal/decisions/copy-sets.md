@@ -26,6 +26,6 @@ purge unconfirmed, by keeping a copy; that is the purpose.
 - Copies that release 0.5.0 encoded again have no record, and neither have those of its clients and gateways. Rewrites of any client have one.
 - An S3 move across buckets is a copy and a delete. The purge of the old name finds every copy. That of the new name misses those made before the move.
 - A copied part that is replaced, or not selected, still counts.
-- A restore loses the sets of the copies after its backup, also of those that the lock log brings back.
+- A copy that a restore brings back from the lock log joins a set only if it has one source, and the restored catalog has that.
 
 **Tests.** `TestPurgeNamesEveryDescendant` compares random copies of every kind with a model.

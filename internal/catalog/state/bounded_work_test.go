@@ -235,6 +235,23 @@ func TestWorkIsBoundedWithManyCopies(t *testing.T) {
 	h.requireBoundedTicks(5*pageWork, 2*testRetention)
 }
 
+func TestWorkIsBoundedWithManyLockedSources(t *testing.T) {
+	t.Parallel()
+	const keyCount = 150
+	h := newLockHarness(t)
+	h.commitKind("original", 3)
+	h.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: &objectlock.DefaultRetention{Mode: objectlock.Compliance, DayCount: 1}})
+	var keys []string
+	h.applyInBatch(keyCount, func(index int) catalog.Mutation {
+		keys = append(keys, fmt.Sprint(index))
+		return h.makeCopy("original", keys[index], false)
+	})
+	firstSequence := h.GetLockLogState().LastSequence
+	h.requireBoundedMutations(5*pageWork, makeDelete(keys...))
+	h.requireBoundedTicks(5*pageWork, time.Nanosecond)
+	require.EqualValues(t, keyCount, h.GetLockLogState().LastSequence-firstSequence)
+}
+
 func TestWorkIsBoundedWithManyPartsAndUploads(t *testing.T) {
 	t.Parallel()
 	h := newHarness(t)

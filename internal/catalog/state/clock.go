@@ -64,6 +64,8 @@ func (t *execution) runDueTasks(budget int) int {
 			t.ExpireUpload(due.Upload, due.PartList)
 		} else if due.LockSequence != 0 {
 			t.DeleteLockRecord(due.LockSequence)
+		} else if due.Unlogged != nil {
+			t.LogDeferredVersion(due.Unlogged)
 		} else if due.Grant != nil {
 			t.ForgetGrant(due.Grant)
 		} else if due.Trim != nil {

@@ -8,6 +8,7 @@
 | Creation of a bucket | Every purge marker of its predecessor | A stored count |
 | Creation of a grant, and its checks | Every grant of the recipient that expired within a day | At most 10,000; more are refused |
 | A tick | 2,000 references for each of 256 tasks, and 1,000 names for each segment | It ends after 10,000 references and names |
+| A delete of 1,000 locked keys | All sources of each, for the lock log | 10,000; ticks log the other versions |
 | Deletes of the newest versions | All deleted ones, for each | The voter compacts their range |
 | Last page of a purge | Every task of the next day | Only in a catalog from before format 4 |
 | A recipient's evidence | All sources of 2,000 earlier versions | One list |

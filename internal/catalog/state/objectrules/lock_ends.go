@@ -144,10 +144,6 @@ func (s *purgeStep) withdrawVersion(entry *schema.HistoryRecord) {
 		s.storeLock(s.bucket, entry, lock)
 		s.appendVersionAudit(catalog.AuditWithdraw, s.bucket.Name, entry.Key, catalog.GetTag(object.Head))
 		s.response.WithdrawnCount++
-		// The lock log has got a record of each source.
-		for range s.ScanListedSegments(object.PartList) {
-			s.ExtraCost++
-		}
 	}
 	s.response.Locked = append(s.response.Locked, catalog.LockedVersion{Key: entry.Key, Version: catalog.GetTag(object.Head), Lock: object.Lock})
 	lastSource := s.FindLastSource(object.Head, object.PartList)

@@ -73,8 +73,14 @@ func (t *Rules) logVersion(bucket *schema.BucketRecord, entry *schema.HistoryRec
 			record.Segments = append(record.Segments, schema.LoggedSegment{Record: source.Record, ShareLength: source.ShareLength, ListNumber: schema.GetLastNumber(partKey)})
 		}
 	}
+	t.ExtraCost += len(record.Segments) - 1
 	if head.Record.Descriptor.IsCopy {
-		for _, reference := range t.ListReferences(t.FindLastSource(object.Head, object.PartList)) {
+		references := t.ListReferences(t.FindLastSource(object.Head, object.PartList))
+		// The step of a purge reads and counts each list once.
+		if !t.isPurging {
+			t.ExtraCost += len(references)
+		}
+		for _, reference := range references {
 			if reference.IsOriginal {
 				record.OriginalKey, record.OriginalHead = reference.Key, reference.Head
 			}
@@ -173,8 +179,22 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 		t.endLockRecord(t.appendLockRecord(bucket, record, 0))
 		return
 	}
+	if t.IsOverCost() {
+		// Each entry has all sources of its version, so those of 1,000 deleted keys do not fit in one command.
+		unlogged := &schema.UnloggedVersion{Bucket: bucket.Name, Key: entry.Key, Head: entry.Object.Head, WasKept: changed.wasKept}
+		t.ScheduleTask(t.Counters.Clock, &schema.Task{Unlogged: unlogged})
+		return
+	}
 	t.logVersion(bucket, entry, changed.wasKept)
 	t.storeVersionEntry(bucket.Name, entry)
+}
+
+// LogDeferredVersion logs the present state of a version, unless that was destroyed meanwhile, which has its own entry.
+func (t *Rules) LogDeferredVersion(unlogged *schema.UnloggedVersion) {
+	entry := t.findVersionEntry(unlogged.Bucket, unlogged.Key, new(catalog.GetTag(unlogged.Head)))
+	if entry != nil && entry.Object.Head == unlogged.Head {
+		t.logChangedVersion(changedVersion{bucket: unlogged.Bucket, key: unlogged.Key, object: entry.Object, wasKept: unlogged.WasKept})
+	}
 }
 
 // storeVersionEntry stores a changed result of findVersionEntry.

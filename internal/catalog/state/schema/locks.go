@@ -83,3 +83,12 @@ type LockLogState struct {
 	NeedsSurvey    bool   `cbor:"3,keyasint,omitempty"`
 	MergedSequence uint64 `cbor:"4,keyasint,omitempty"`
 }
+
+// UnloggedVersion is a changed version whose entry of the lock log a command has left to a task. It needs format 6.
+type UnloggedVersion struct {
+	Bucket string     `cbor:"1,keyasint"`
+	Key    string     `cbor:"2,keyasint"`
+	Head   segment.ID `cbor:"3,keyasint"`
+	// WasKept means that the change has taken the version out of the history.
+	WasKept bool `cbor:"4,keyasint,omitempty"`
+}

@@ -157,8 +157,9 @@ type Task struct {
 	Grant *grant.Revocation `cbor:"90,keyasint,omitempty"`
 	Trim  *ChangeTrimTask   `cbor:"120,keyasint,omitempty"`
 	// EndedMember leaves its copy sets, and EmptyCopySet loses its names.
-	EndedMember  *segment.ID `cbor:"160,keyasint,omitempty"`
-	EmptyCopySet *segment.ID `cbor:"161,keyasint,omitempty"`
+	EndedMember  *segment.ID      `cbor:"160,keyasint,omitempty"`
+	EmptyCopySet *segment.ID      `cbor:"161,keyasint,omitempty"`
+	Unlogged     *UnloggedVersion `cbor:"162,keyasint,omitempty"`
 	// TagsOf is set if Segment holds tags that a backup may have. It is the head of their version, and needs format 6.
 	TagsOf segment.ID `cbor:"140,keyasint,omitzero"`
 }
