@@ -87,6 +87,8 @@ type recorder struct {
 	current *recording
 	// observeRepairSymbols, if set, is called for each repair message with a body.
 	observeRepairSymbols func()
+	// observeInterval, if set, gets each finished recording.
+	observeInterval func(*recording)
 	// changeMessage, if set, may change each message between servers as it arrives.
 	changeMessage atomic.Pointer[transport.Tap]
 }
@@ -104,6 +106,9 @@ func (r *recorder) takeRecording() *recording {
 	finished := r.current
 	r.current = &recording{draws: map[topology.ServerID][][]byte{}, diskWrites: map[topology.ServerID][][]byte{}}
 	r.observeRepairSymbols = nil
+	if r.observeInterval != nil {
+		r.observeInterval(finished)
+	}
 	return finished
 }
 

@@ -75,6 +75,9 @@ func startCluster(t *testing.T, groupCount int) *testbed {
 // startConfiguredCluster is startCluster that also passes each message to tap. It records a spare under the ID of its slot.
 func startConfiguredCluster(t *testing.T, clusterOptions clustertest.Options, tap transport.Tap) *testbed {
 	b := &testbed{T: t, recorder: newRecorder(), random: rand.New(rand.NewPCG(1, 2)), allSegments: map[segment.ID]*writtenSegment{}}
+	if *isFull {
+		saveRecordings(t, b.recorder, "")
+	}
 	metricsPort, releasePorts, err := devcluster.FindFreePorts(1)
 	require.NoError(t, err)
 	t.Cleanup(releasePorts)
