@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -100,6 +101,16 @@ func TestOverloadSparesOtherLabsTheVotersLogAndRepair(t *testing.T) {
 
 // Each read needs 8 of 16 disks and has its own lab, so neither the turns nor a client's limit help.
 func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
+	require.Greater(t, measureOverloadGoodput(t), 2.0/3, "without ranks, a fifth of the capacity")
+}
+
+func TestKnownBugOverloadedDisksLoseGoodput(t *testing.T) {
+	goodput := measureOverloadGoodput(t)
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, goodput, 0.85) })
+}
+
+// measureOverloadGoodput offers twice the capacity of some disks, and returns the fraction of it that completes reads.
+func measureOverloadGoodput(t *testing.T) (goodput float64) {
 	synctest.Test(t, func(t *testing.T) {
 		const diskCount, readDiskCount, duration = 16, 8, 8 * time.Second
 		var disks []*testDisk
@@ -125,8 +136,9 @@ func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
 		}
 		reads.Wait()
 		t.Logf("%d reads of a capacity of %d", completeCount.Load(), capacity)
-		require.Greater(t, completeCount.Load(), int64(capacity*2/3), "without ranks, a fifth of the capacity")
+		goodput = float64(completeCount.Load()) / float64(capacity)
 	})
+	return goodput
 }
 
 func TestLabCannotStarveOthersByChoosingItsRanks(t *testing.T) {
