@@ -113,7 +113,8 @@ func (c *Client) lookUpTags(ctx context.Context, bucket, key string, id VersionI
 }
 
 // PutTags replaces all tags of a version of key; empty tags remove them. The zero ID selects the current version. It needs the write grant,
-// also in a write-once bucket, and for another lab's version the read or list grant. The old tags are erased after the cluster's retention.
+// also in a write-once bucket, and for another lab's version the read or list grant. A kept version that has tags needs the admin grant.
+// The old tags are erased after the cluster's retention.
 func (c *Client) PutTags(ctx context.Context, bucket, key string, id VersionID, tags Tags) (ObjectInfo, error) {
 	if err := tags.Validate(); err != nil {
 		return ObjectInfo{}, err

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"time"
@@ -45,13 +47,28 @@ func (g *Gateway) deleteObjectTagging(r *request) error {
 	return g.replaceTags(r, nil, http.StatusNoContent)
 }
 
+// checkKeptTags applies the catalog's rule for the tags of a kept version to a key pair, which may lack the gateway's admin grant.
+func (g *Gateway) checkKeptTags(r *request, selected coset.ObjectInfo) error {
+	if r.version == (coset.VersionID{}) || selected.TagsID == (coset.TagsID{}) {
+		return nil
+	}
+	current, err := g.client.Stat(r.Context(), r.bucket, r.key)
+	if err != nil && !errors.Is(err, coset.ErrNotFound) {
+		return err
+	}
+	if err == nil && current.Version == selected.Version {
+		return nil
+	}
+	return r.pair.RequireAction(auth.Admin, r.bucket, r.key)
+}
+
 func (g *Gateway) replaceTags(r *request, tags coset.Tags, status int) error {
 	if !r.pair.IsAllowed(auth.Admin, r.bucket, r.key) {
 		info, err := g.client.StatVersion(r.Context(), r.bucket, r.key, r.version)
 		if err != nil {
 			return r.convertLookupError(err)
 		}
-		if err := r.checkNotWithdrawn(info); err != nil {
+		if err := cmp.Or(r.checkNotWithdrawn(info), g.checkKeptTags(r, info)); err != nil {
 			return err
 		}
 	}

@@ -62,6 +62,7 @@ func checkTagging(f *fixture) {
 	f.requireStatus(http.StatusOK, "PUT", "?versioning", []byte("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))
 	f.putObject("key", nil)
 	f.requireStatus(http.StatusOK, "PUT", "key?tagging&versionId=null", formatTagging("state=kept"))
+	f.signWithLimits(memberActions).requireError("AccessDenied", "DELETE", "key?tagging&versionId=null", nil)
 	f.requireTags("key?tagging&versionId=null", "state", "kept")
 	f.requireTags("key?tagging")
 }

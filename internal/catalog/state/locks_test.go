@@ -157,6 +157,21 @@ func TestWithdrawnVersionCannotBeCopied(t *testing.T) {
 	h.requireCode(errcode.Locked, move)
 }
 
+func TestOnlyAdministratorReplacesTheTagsOfAKeptVersion(t *testing.T) {
+	h := newLockHarness(t)
+	id := catalog.GetTag(h.commitKey("key", 1).Descriptor.ComputeID())
+	h.commitKey("key", 1)
+	tags := h.newSegment(0)
+	tags.Record.Descriptor.IsSigned = true
+	tags.Record.Upload = id
+	request := catalog.SetTagsRequest{Bucket: testBucket, Key: "key", Version: id, MayBeKept: true}
+	addition := request
+	addition.Tags = &tags
+	require.Equal(t, errcode.OK, h.applyAsWriter(catalog.Mutation{SetTags: &addition}).Code)
+	require.Equal(t, errcode.Permission, h.applyAsWriter(catalog.Mutation{SetTags: &request}).Code)
+	h.requireCode(errcode.OK, catalog.Mutation{SetTags: &request})
+}
+
 func TestOnlyAdministratorTagsWithdrawnVersion(t *testing.T) {
 	h := newLockHarness(t)
 	h.commitKey("key", 1)

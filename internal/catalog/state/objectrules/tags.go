@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -30,6 +31,11 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 		return catalog.NewWithdrawnError(bucket.Name, request.Key)
 	case request.IfTags != nil && *request.IfTags != object.GetTagsID():
 		return newTagsChangedError(request.Key)
+	}
+	if entry != nil && object.HasTags() && t.HasFormat6() {
+		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a change of a kept version's tags"); err != nil {
+			return err
+		}
 	}
 	if t.hasChangeLimits() {
 		subject, changedAt := fmt.Sprintf("key %q", request.Key), max(object.ChangedAt, object.TagsChangedAt)
