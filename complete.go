@@ -20,6 +20,9 @@ type partListHash = [sha256.Size]byte
 
 // CompleteUpload makes the given parts, in ascending order of number, the current version of the
 // upload's key, and frees the other parts. It copies no data. Repeating it returns the same version.
+//
+// If the parts have lost too many shares for the promise of Put, it waits for their repair, and returns ErrUnavailable after the timeout.
+// The upload then keeps its parts: call it again later, or store the parts again first.
 func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []PartInfo, options CompleteOptions) (ObjectInfo, error) {
 	if len(parts) == 0 || len(parts) > MaxPartNumber {
 		return ObjectInfo{}, errcode.New(errcode.Invalid, "the list has %d parts; expected 1 to %d", len(parts), MaxPartNumber)
@@ -35,7 +38,11 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 		if record, getErr := c.getUpload(ctx, upload); getErr != nil {
 			err = getErr
 		} else if record.Completion != nil {
-			summary, err = &record.Completion.Version, c.checkCompletion(ctx, upload, parts, record.Completion)
+			summary = &record.Completion.Version
+			err = c.checkCompletion(ctx, upload, parts, record.Completion)
+			if err == nil {
+				err = c.confirmCompletion(ctx, upload, summary.ID)
+			}
 		}
 	}
 	if err != nil {
@@ -159,6 +166,15 @@ func (c *Client) checkCompletion(ctx context.Context, upload Upload, parts []Par
 		}
 	}
 	return errcode.New(errcode.UploadNotFound, "upload %s was already completed with other parts", upload.ID)
+}
+
+// confirmCompletion acknowledges the version of an earlier CompleteUpload, whose outcome may have been unknown. A later write may have replaced it.
+func (c *Client) confirmCompletion(ctx context.Context, upload Upload, version VersionID) error {
+	results, err := c.ConfirmVersions(ctx, upload.Bucket, []KeyVersion{{Key: upload.Key, Version: version}})
+	if err != nil || errors.Is(results[0], ErrNotFound) {
+		return err
+	}
+	return results[0]
 }
 
 // findPartIDsHash also covers a completion before catalog format 4, while its version can be read.

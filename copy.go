@@ -38,7 +38,8 @@ type CopyOptions struct {
 //
 // Within a bucket, a client with its read and write grants sends only a new head, which shares the segments of source, and a move is
 // atomic. The segments are erased after their last user, and each user counts for a quota. Any other copy is read and encoded again, and
-// a move then deletes the source afterwards. So the file is always under at least one of its names.
+// so is one whose segments have lost too many shares for the promise of Put, unless it is a move to a free key.
+// A move then deletes the source afterwards. So the file is always under at least one of its names.
 func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, options CopyOptions) (ObjectInfo, error) {
 	from := source.info
 	if source.isMetadataOnly || options.Move && from.Bucket == bucket && from.Key == key {
@@ -154,7 +155,7 @@ func (c *Client) shareSegments(ctx context.Context, source *Object, bucket, key 
 	encoded := manifest.EncodePieces(pieces)
 	info, err := c.commitCopy(ctx, source, key, encoded, metadata, options)
 	// Only a bucket with prefix grants needs name statements, which cost a read of each source.
-	if errors.Is(err, ErrInvalidPart) {
+	if errors.Is(err, ErrInvalidPart) && !catalog.IsDegradedSourcesError(err) {
 		if err = c.getOwner().NameSources(ctx, source.version, bucket, key); err == nil {
 			info, err = c.commitCopy(ctx, source, key, encoded, metadata, options)
 		}

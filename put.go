@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Put reads data to its end and makes it the current version of key. When it returns nil, the version
@@ -18,7 +20,8 @@ import (
 // error of data, the key is unchanged.
 //
 // The length need not be known, and memory does not grow with it. Data is kept in memory until the cluster has it, so a
-// stream survives what a file does.
+// stream survives what a file does. If servers that have stored its start are lost before its end, Put writes it again: from data
+// if that can seek, or else from the cluster, which needs the read grant. Otherwise it waits for their repair until the timeout.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
 	if err := options.Tags.Validate(); err != nil {
 		return ObjectInfo{}, err
@@ -39,6 +42,9 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 		summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
 		return err
 	}}
+	if c.CanRead(bucket) {
+		request.ReadStream = c.downloader.ReadStream
+	}
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
 		MinDimension: options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0 || options.isAppend,
@@ -50,6 +56,66 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 		return ObjectInfo{}, err
 	}
 	return newObjectInfo(bucket, key, *summary), nil
+}
+
+// KeyVersion names a version of a key.
+type KeyVersion struct {
+	Key     string
+	Version VersionID
+}
+
+// ConfirmVersions is for a program that skips a write because a stored version has its contents. It needs the write grant, changes
+// nothing, and returns a result for each of versions. nil gives the promise of a successful Put from now on. The others are ErrLocked
+// for a withdrawn version, ErrNotFound, and ErrUnavailable if its shares were not repaired within the timeout.
+//
+// Until the cluster's upgrade from release 0.5.0 has ended, every result is nil.
+func (c *Client) ConfirmVersions(ctx context.Context, bucket string, versions []KeyVersion) ([]error, error) {
+	results := make([]error, len(versions))
+	err := runCatalog(ctx, c, c.cluster.Catalog.RequireFormat6, "the confirmation of a version")
+	if errors.Is(err, ErrPrecondition) {
+		return results, nil
+	} else if err != nil {
+		return nil, err
+	}
+	pendingIndexes := make([]int, len(versions))
+	for index := range pendingIndexes {
+		pendingIndexes[index] = index
+	}
+	var backoff wait.Backoff
+	for progressTime := time.Now(); ; {
+		for batch := range slices.Chunk(pendingIndexes, catalog.MaxConfirmedVersionCount) {
+			if err := c.confirmBatch(ctx, bucket, versions, batch, results); err != nil {
+				return nil, err
+			}
+		}
+		previousCount := len(pendingIndexes)
+		pendingIndexes = slices.DeleteFunc(pendingIndexes, func(index int) bool { return !errors.Is(results[index], ErrUnavailable) })
+		if len(pendingIndexes) < previousCount {
+			progressTime = time.Now()
+		}
+		if len(pendingIndexes) == 0 || time.Since(progressTime) > c.engine.Timeout {
+			return results, nil
+		}
+		if err := wait.Sleep(ctx, backoff.GetNextDelay(maxConfirmationDelay)); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// maxConfirmationDelay bounds the backoff of ConfirmVersions.
+const maxConfirmationDelay = 2 * time.Second
+
+// confirmBatch sets the elements of results at indexes, for those of versions.
+func (c *Client) confirmBatch(ctx context.Context, bucket string, versions []KeyVersion, indexes []int, results []error) error {
+	request := catalog.ConfirmVersionsRequest{Bucket: bucket}
+	for _, index := range indexes {
+		request.Versions = append(request.Versions, catalog.KeyVersion{Key: versions[index].Key, Version: versions[index].Version})
+	}
+	states, err := callCatalog(ctx, c, c.cluster.Catalog.ConfirmVersions, request)
+	for position, state := range states {
+		results[indexes[position]] = state.GetError(request.Versions[position].Key)
+	}
+	return err
 }
 
 // commitVersion completes and sends request, which has the key and the segments. startedAt is that of PutOptions.

@@ -99,7 +99,12 @@ func (c *Client) encodeAgain(ctx context.Context, source *Object, bucket, key st
 		return ObjectInfo{}, err
 	}
 	if len(object.parts) > 0 {
-		return c.rewriteParts(ctx, object, bucket, key, metadata, tags, conditions)
+		info, err = c.rewriteParts(ctx, object, bucket, key, metadata, tags, conditions)
+		if catalog.IsDegradedSourcesError(err) && errors.Is(err, ErrUnavailable) {
+			// Servers were lost during the transfer. New parts avoid them.
+			return c.rewriteParts(ctx, object, bucket, key, metadata, tags, conditions)
+		}
+		return info, err
 	}
 	err = object.useRange(ctx, 0, object.info.Size, func(data io.Reader) (err error) {
 		info, err = c.Put(ctx, bucket, key, data, PutOptions{Conditions: conditions, Metadata: metadata, Tags: tags, SizeHint: object.info.Size})

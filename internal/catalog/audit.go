@@ -139,6 +139,8 @@ func (m *Mutation) DescribeAccess() Access {
 		return Access{AuditDelete, m.Delete.Bucket, m.Delete.Targets[0].Key}
 	case m.Delete != nil:
 		return Access{Action: AuditDelete, Bucket: m.Delete.Bucket}
+	case m.ConfirmVersions != nil && len(m.ConfirmVersions.Versions) > 0:
+		return Access{AuditWrite, m.ConfirmVersions.Bucket, m.ConfirmVersions.Versions[0].Key}
 	case m.SetTags != nil:
 		return Access{AuditSetTags, m.SetTags.Bucket, m.SetTags.Key}
 	case m.Undelete != nil:

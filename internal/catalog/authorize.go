@@ -47,7 +47,8 @@ func (m *Mutation) Authorize(peer *identity.Peer) error {
 		return requireWriter(peer, m.Delete.Bucket)
 	case m.Purge != nil:
 		return m.Purge.Authorize(peer)
-	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil, m.SetTags != nil, m.SetFileTime != nil:
+	case m.AbortUpload != nil, m.RenewStream != nil, m.Undelete != nil, m.ConfirmErasure != nil, m.SetTags != nil, m.SetFileTime != nil,
+		m.ConfirmVersions != nil:
 		return requireWriter(peer, m.DescribeAccess().Bucket)
 	case m.RecordPartSource != nil:
 		return requireWriter(peer, m.RecordPartSource.Upload.Bucket)

@@ -158,6 +158,12 @@ func (m *Mutation) ListGrantableKeys() (keys []string) {
 		}
 		return keys
 	}
+	if m.ConfirmVersions != nil {
+		for _, named := range m.ConfirmVersions.Versions {
+			keys = append(keys, named.Key)
+		}
+		return keys
+	}
 	if m.SetTags != nil && m.SetTags.MayBeKept {
 		return nil
 	}

@@ -97,6 +97,9 @@ type Mutation struct {
 	// SetFileTime needs format 6.
 	SetFileTime *SetFileTimeRequest `cbor:"170,keyasint,omitempty"`
 
+	// ConfirmVersions needs format 6.
+	ConfirmVersions *ConfirmVersionsRequest `cbor:"133,keyasint,omitempty"`
+
 	// Limits needs format 5 and AcceptsChangeLimits.
 	Limits ChangeLimits `cbor:"71,keyasint,omitempty"`
 	// Ticket belongs to one attempt, and does not enter the log.
@@ -119,6 +122,26 @@ func (m *Mutation) GetWrittenSegment() *WrittenSegment {
 	default:
 		return nil
 	}
+}
+
+// AcknowledgesWrite reports whether a reply to the mutation can promise that a version, or its tags, survive the loss of a group plus 2 servers.
+func (m *Mutation) AcknowledgesWrite() bool {
+	return m.Commit != nil || m.CompleteUpload != nil || m.SetTags != nil || m.ConfirmVersions != nil
+}
+
+// PromisesDurability reports whether the mutation's record must itself survive the loss of a group plus 2 servers once it is acknowledged.
+func (m *Mutation) PromisesDurability() bool {
+	return m.GetWrittenSegment() != nil || m.ConfirmVersions != nil
+}
+
+// IsAcknowledgedBy reports whether the sender of the mutation takes result for a success.
+func (m *Mutation) IsAcknowledgedBy(result *MutationResult) bool {
+	return result.Code == errcode.OK || result.Code == errcode.WriteOnce && m.Commit != nil && m.Commit.MayRepeatWrite()
+}
+
+// MayHaveSources reports whether the mutation can acknowledge segments that earlier mutations have registered.
+func (m *Mutation) MayHaveSources() bool {
+	return m.Commit != nil && (m.Commit.Manifest != nil || m.Commit.MayRepeatWrite()) || m.CompleteUpload != nil || m.ConfirmVersions != nil
 }
 
 // IsForRenewal reports whether the mutation belongs to the renewal of shares.
@@ -220,6 +243,8 @@ type MutationResult struct {
 	Parts           []PartOutcome           `cbor:"30,keyasint,omitempty"`
 	// IsUnfinished marks a refusal after a part of the work. The same mutation with a new request ID continues it.
 	IsUnfinished bool `cbor:"160,keyasint,omitempty"`
+	// SourceStates has an element for each version of a ConfirmVersionsRequest.
+	SourceStates []SourceState `cbor:"130,keyasint,omitempty"`
 	// Ticket is the leader's addition to its reply, and is not stored.
 	Ticket Ticket `cbor:"20,keyasint,omitempty"`
 }

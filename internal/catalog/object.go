@@ -170,6 +170,31 @@ type CommitRequest struct {
 	Tags *WrittenSegment `cbor:",omitempty"`
 }
 
+// MayRepeatWrite reports whether the request is the empty put with which a gateway confirms the repetition of a write to a write-once
+// bucket. The gateway takes errcode.ErrWriteOnce for the acknowledgement of the version Condition.IfMatch.
+func (r *CommitRequest) MayRepeatWrite() bool {
+	return r.Condition.IfMatch != nil && !r.Condition.IsRewrite && r.Manifest == nil && r.Head.Record.DataLength == 0
+}
+
+// IsSharingMove reports whether the request is a move that keeps the segments of its source.
+func (r *CommitRequest) IsSharingMove() bool { return r.Original != nil && r.Original.IsMoved }
+
+// MaxConfirmedVersionCount is the most versions in a ConfirmVersionsRequest.
+const MaxConfirmedVersionCount = 256
+
+// ConfirmVersionsRequest changes no version. Its reply gives each version with SourcesDurable the guarantees of an acknowledged write.
+type ConfirmVersionsRequest struct {
+	Bucket   string       `cbor:"1,keyasint"`
+	Versions []KeyVersion `cbor:"2,keyasint"`
+}
+
+// KeyVersion names a current or kept version in a known bucket.
+type KeyVersion struct {
+	_       struct{} `cbor:",toarray"`
+	Key     string
+	Version Tag
+}
+
 // DeleteTarget is one key of a DeleteRequest.
 type DeleteTarget struct {
 	Key     string

@@ -45,6 +45,8 @@ func (m *Mutation) Validate(config *topology.Config) error {
 		return m.AbortUpload.Validate()
 	case m.SetTags != nil:
 		return m.SetTags.validate()
+	case m.ConfirmVersions != nil:
+		return m.ConfirmVersions.validate()
 	case m.Delete != nil:
 		return m.Delete.validate()
 	case m.CreateBucket != nil:
@@ -152,6 +154,15 @@ func (r *CompleteUploadRequest) validate(config *topology.Config) error {
 // Validate returns errcode.ErrInvalid unless the bucket name and the key are valid.
 func (r *UploadReference) Validate() error {
 	return cmp.Or(ValidateBucketName(r.Bucket), ValidateKey(r.Key))
+}
+
+func (r *ConfirmVersionsRequest) validate() error {
+	for _, named := range r.Versions {
+		if err := ValidateKey(named.Key); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(ValidateBucketName(r.Bucket), checkRange("version count", len(r.Versions), 1, MaxConfirmedVersionCount))
 }
 
 func (r *DeleteRequest) validate() error {

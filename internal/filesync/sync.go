@@ -30,6 +30,8 @@ type Syncer struct {
 
 	mutex        sync.Mutex
 	actionCounts [actionSkip + 1]int
+	// unchangedVersions holds the versions that stand in for an upload, until confirmUnchanged.
+	unchangedVersions []coset.KeyVersion
 	// deferredRecords write download records once no upload reads a file, perhaps through a link.
 	deferredRecords []func()
 }

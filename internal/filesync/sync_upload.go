@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/localfs"
 	"github.com/tinmoor/coset/internal/metadata"
@@ -57,7 +59,7 @@ func (s *Syncer) UploadTree(ctx context.Context, directory string, target object
 		return err
 	}
 	defer s.writeDeferredRecords()
-	return transferLocalTree(ctx, s.ErrorOutput, directory, target, s.Excluded, func(ctx context.Context, file *localfs.InputFile, target objectpath.Path, progress *Progress) error {
+	err = transferLocalTree(ctx, s.ErrorOutput, directory, target, s.Excluded, func(ctx context.Context, file *localfs.InputFile, target objectpath.Path, progress *Progress) error {
 		upload := &fileUpload{file: file, target: target, progress: progress}
 		if !s.Client.CanRead(bucket.Name) {
 			var err error
@@ -67,6 +69,41 @@ func (s *Syncer) UploadTree(ctx context.Context, directory string, target object
 		}
 		return s.syncFile(ctx, upload, bucket)
 	})
+	if err != nil && !errors.Is(err, ErrFilesFailed) {
+		return err
+	}
+	return cmp.Or(s.confirmUnchanged(ctx, bucket.Name), err)
+}
+
+// confirmUnchanged fails unless each unchanged file is as safe as an upload would have made it. It reports the others.
+func (s *Syncer) confirmUnchanged(ctx context.Context, bucket string) error {
+	versions := s.unchangedVersions
+	s.unchangedVersions = nil
+	if len(versions) == 0 || s.IsDryRun {
+		return nil
+	}
+	results, err := s.Client.ConfirmVersions(ctx, bucket, versions)
+	if err != nil {
+		return fmt.Errorf("confirm the unchanged files: %w", err)
+	}
+	failureCount := 0
+	var summaryErr error = ErrFilesFailed
+	for index, err := range results {
+		// A version that has ended since its comparison is like an upload that another client has replaced.
+		if err == nil || errors.Is(err, coset.ErrNotFound) {
+			continue
+		}
+		fmt.Fprintf(s.ErrorOutput, "coset: put %.200s: %v\n", objectpath.Path{Bucket: bucket, Key: versions[index].Key}, err)
+		failureCount++
+		if errors.Is(err, coset.ErrUnavailable) {
+			summaryErr = errcode.New(errcode.Unavailable, "%w", ErrFilesFailed)
+		}
+	}
+	if failureCount == 0 {
+		return nil
+	}
+	s.actionCounts[actionUnchanged] -= failureCount
+	return fmt.Errorf("%d of the %d unchanged %w", failureCount, len(versions), summaryErr)
 }
 
 // syncFile replaces only the version that it has compared. After a conflict with another client, it compares again.
@@ -80,7 +117,12 @@ func (s *Syncer) syncFile(ctx context.Context, upload *fileUpload, bucket coset.
 		if err == nil && action == actionCopy && !s.IsDryRun {
 			err = s.uploadFile(ctx, upload)
 			upload.removeObsoleteAttempt(err)
-			if isWriteConflict(err) && upload.conflictCount+1 < maxUploadAttempts {
+			hasLostParts := catalog.IsDegradedSourcesError(err) && upload.unfinished != coset.Upload{}
+			if hasLostParts {
+				// Neither the next attempt nor the next run may continue these parts.
+				err = errors.Join(err, s.abortUpload(ctx, upload))
+			}
+			if (isWriteConflict(err) || hasLostParts) && upload.conflictCount+1 < maxUploadAttempts {
 				continue
 			} else if err == nil || upload.conflictCount < maxSharedAttempts {
 				// The upload is complete, or the next run continues it.
@@ -93,6 +135,11 @@ func (s *Syncer) syncFile(ctx context.Context, upload *fileUpload, bucket coset.
 		}
 		if err != nil {
 			return err
+		}
+		if action == actionUnchanged {
+			s.mutex.Lock()
+			s.unchangedVersions = append(s.unchangedVersions, coset.KeyVersion{Key: upload.target.Key, Version: upload.conditions.IfMatch})
+			s.mutex.Unlock()
 		}
 		return s.recordAction(action, "upload", upload.target)
 	}

@@ -123,7 +123,8 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 
 // checkStillCurrent returns nil if version is current in the request's key, which is in a write-once bucket. It needs no read grant:
 // the catalog refuses this write in any case, and evaluates IfMatch before the write-once rule. It then records a change of the key,
-// so that no earlier delete can follow.
+// so that no earlier delete can follow. It gives that refusal only when it would acknowledge a write of version: if the version is not
+// withdrawn, its shares satisfy the write rule, and the keepers have its lock.
 func (g *Gateway) checkStillCurrent(r *request, version coset.VersionID) error {
 	_, err := g.client.Put(r.Context(), r.bucket, r.key, strings.NewReader(""), coset.PutOptions{Conditions: coset.Conditions{IfMatch: version}})
 	switch {

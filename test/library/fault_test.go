@@ -7,9 +7,11 @@ import (
 	"io"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -111,14 +113,25 @@ func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
 		// The memory limit is too small to keep a copy of the stream, and the lab cannot read it back.
 		lab, reader := cluster.NewLab(clustertest.LabOptions{Grants: bucket + ":write"}), openClient(t, cluster, coset.Options{})
 		client, data := clienttest.OpenOnLab(t, lab, coset.Options{MemoryLimit: 2 << 20}), generateData(6_000_000, 3)
-		input := io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[3_000_000:]))
+		// So the commit waits for the return of the group, without which the first extent violates the write rule.
+		var restart sync.WaitGroup
+		restartGroup := callbackReader(func() {
+			restart.Go(func() {
+				time.Sleep(10 * time.Second)
+				_, err := reader.Stat(t.Context(), bucket, "stream")
+				assert.ErrorIs(t, err, coset.ErrNotFound)
+				cluster.Start("g02")
+			})
+		})
+		input := io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[3_000_000:]), restartGroup)
 		_, err := client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{Metadata: coset.Metadata{"name": "value"}})
+		restart.Wait()
 		require.NoError(t, err)
 		require.Positive(t, client.GetStatistics().RetryCount)
 		require.Equal(t, []int{54, 40}, listSourceDimensions(t, cluster, "stream"))
 		requireObjectData(t, reader, "stream", data)
 
-		input = io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g01", "g03") }), newStream(data[3_000_000:]))
+		input = io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g01", "g02", "g03") }), newStream(data[3_000_000:]))
 		_, err = client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{})
 		require.ErrorIs(t, err, coset.ErrUnavailable)
 		require.ErrorContains(t, err, "nothing was stored")

@@ -50,6 +50,21 @@ func (c *Client) SetFileTime(ctx context.Context, request catalog.SetFileTimeReq
 	return err
 }
 
+// ConfirmVersions returns the state of each version of request.
+func (c *Client) ConfirmVersions(ctx context.Context, request catalog.ConfirmVersionsRequest) ([]catalog.SourceState, error) {
+	result, err := c.executeMutation(ctx, &catalog.Mutation{ConfirmVersions: &request})
+	if errcode.GetCode(err) == errcode.OutcomeUnknown {
+		return nil, errcode.New(errcode.Unavailable, "%v", err) // The request changes nothing.
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(result.SourceStates) != len(request.Versions) {
+		return nil, newLengthError(len(result.SourceStates), len(request.Versions))
+	}
+	return result.SourceStates, nil
+}
+
 // SetTags replaces the tags of a version. Its errors are those of Commit.
 func (c *Client) SetTags(ctx context.Context, request catalog.SetTagsRequest) error {
 	_, err := c.executeMutation(ctx, &catalog.Mutation{SetTags: &request})

@@ -64,6 +64,11 @@ func listAccesses(mutation *catalog.Mutation) []access {
 			accesses = append(accesses, scope{bucket: target.Bucket, key: deleted.Key}.makeExclusiveAccess())
 		}
 		return accesses
+	case mutation.ConfirmVersions != nil:
+		for _, named := range mutation.ConfirmVersions.Versions {
+			accesses = append(accesses, scope{bucket: target.Bucket, key: named.Key}.makeSharedAccess())
+		}
+		return accesses
 	case mutation.ConfirmErasure != nil:
 		for _, purged := range mutation.ConfirmErasure.Segments {
 			accesses = append(accesses, scope{bucket: target.Bucket, key: purged.Key}.makeSharedAccess())

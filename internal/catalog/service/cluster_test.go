@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"log/slog"
 	"net"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/service"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/consensus"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/lineage"
@@ -266,6 +268,12 @@ func (c *testCluster) commitKey(key string, dataLength int64) catalog.SegmentRec
 	c.Helper()
 	head := c.newSegment(dataLength)
 	_, err := c.admin.Commit(c.ctx, catalog.CommitRequest{Key: key, Head: head})
+	if errors.Is(err, errcode.ErrStale) {
+		// The leader does not count stopped servers, so a client writes again at a lower dimension.
+		head = c.newSegment(dataLength)
+		head.Record.Descriptor.Dimension = slices.Min(c.config.ListWriteDimensions())
+		_, err = c.admin.Commit(c.ctx, catalog.CommitRequest{Key: key, Head: head})
+	}
 	require.NoError(c, err)
 	return head.Record
 }

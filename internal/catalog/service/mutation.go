@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/service/writerule"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -100,6 +101,15 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, err
 		}
 	}
+	if mutation.ConfirmVersions != nil {
+		if err := s.getMap().RequireFormat6("the confirmation of a version"); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
+	writeRule := writerule.NewCheck(writerule.Leader{Client: s.options.Client, GetMap: s.getMap, ReadState: s.readState}, command.Request)
+	if err := writeRule.PrepareProposal(ctx); err != nil {
+		return &catalog.MutationResult{Code: errcode.Unavailable, Message: err.Error(), IsProvisional: true}, nil
+	}
 	propose := s.proposeRequest
 	if mutation.RecordReads != nil {
 		propose = s.proposeNewReads
@@ -108,8 +118,12 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err == nil {
 		err = s.markDelete(mutation, result)
 	}
-	if err == nil && (mutation.AcknowledgesLocks(&result.MutationResult) || result.MayHaveLoggedLockedVersion) {
+	if err == nil && (mutation.AcknowledgesLocks(&result.MutationResult) || result.MayHaveLoggedLockedVersion ||
+		writeRule.HasLocks && mutation.IsAcknowledgedBy(&result.MutationResult)) {
 		err = s.locks.WaitForCopies(ctx)
+	}
+	if err == nil {
+		err = writeRule.ConfirmResult(ctx, &result.MutationResult)
 	}
 	switch errcode.GetCode(err) {
 	case errcode.OK:

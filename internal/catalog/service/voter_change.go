@@ -227,7 +227,7 @@ func (c *controller) newRoomCheck() func(topology.ServerID) bool {
 func (s *Service) needsVoterMargin(command *commands.Command) bool {
 	request := command.Request
 	return request != nil && request.Mutation.ApplyConfig == nil && request.Mutation.RecordReads == nil &&
-		(request.Mutation.GetWrittenSegment() != nil || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetBriefStatus().Membership.Voters)))
+		(request.Mutation.PromisesDurability() || quorum.HasQuorumInOneGroup(quorum.ListServers(s.host.GetBriefStatus().Membership.Voters)))
 }
 
 // checkVoterMargin refuses a write while dead voters are being replaced, so that the catalog survives the loss of a
@@ -240,7 +240,7 @@ func (s *Service) checkVoterMargin(command *commands.Command) error {
 		return errNotServing
 	case leader.voters.permitsWrites(status.Membership, listUnresponsiveVoters(&status)):
 		return nil
-	case command.Request.Mutation.GetWrittenSegment() == nil && leader.voters.isConfinedToOneGroup.Load():
+	case !command.Request.Mutation.PromisesDurability() && leader.voters.isConfinedToOneGroup.Load():
 		return nil // A delete may be what makes room for voters.
 	}
 	leader.voters.hasRefusedWrite.Store(true)
@@ -257,7 +257,7 @@ func (s *Service) confirmCommit(ctx context.Context, command *commands.Command, 
 	if command.Request == nil || command.Request.IsLeaderConfig {
 		return nil
 	}
-	if command.Request.Mutation.GetWrittenSegment() != nil {
+	if command.Request.Mutation.PromisesDurability() {
 		err = s.host.WaitForVoters(ctx, proposalTime, func(membership quorum.Membership, silent []quorum.MemberID) bool {
 			leader := s.controller.Load()
 			return leader != nil && leader.voters.permitsWrites(membership, silent)

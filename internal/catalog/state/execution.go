@@ -130,6 +130,8 @@ func (t *execution) executeMutation(mutation *catalog.Mutation) error {
 		return t.ConfigureBucket(mutation.ConfigureBucket)
 	case mutation.SetTags != nil:
 		return t.SetTags(mutation.SetTags)
+	case mutation.ConfirmVersions != nil:
+		t.ConfirmVersions(mutation.ConfirmVersions)
 	case mutation.Undelete != nil:
 		return t.UndeleteVersion(mutation.Undelete)
 	case mutation.Purge != nil:

@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -360,4 +361,21 @@ func TestExpiryResumesAfterOverdueLockedVersionLeavesTheHistory(t *testing.T) {
 			require.Zero(t, h.countRecords(schema.TableHistory))
 		})
 	}
+}
+
+func TestRepeatedWriteKeepsTheAgeOfItsVersion(t *testing.T) {
+	h := newHarness(t)
+	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+	h.requireCode(errcode.OK, catalog.Mutation{CreateBucket: &catalog.CreateBucketRequest{Name: testBucket, IsWriteOnce: true}})
+	version := h.commitVersion("key")
+	committedAt := h.getPosition()
+	for range 3 {
+		h.advanceClock(time.Minute)
+		repetition := makeCommit("key", h.newSegment(0))
+		repetition.Commit.Condition.IfMatch = &version
+		h.requireCode(errcode.WriteOnce, repetition)
+	}
+	object := h.FindObject(testBucket, "key")
+	require.Equal(t, h.getPosition(), object.ChangedAt)
+	require.Equal(t, time.Duration(h.getPosition()-committedAt), object.ComputeAge(math.MaxInt64, h.getPosition()))
 }

@@ -2,6 +2,7 @@ package download
 
 import (
 	"context"
+	"io"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -78,26 +79,54 @@ func (p *Part) Open() (*Version, error) {
 
 // OpenPart is Part.Open for a part of an upload. It asks the catalog for the extents of an appended part.
 func (d *Downloader) OpenPart(ctx context.Context, upload catalog.UploadReference, part catalog.Part) (*Version, error) {
-	binding := segment.Binding{Key: upload.Key, Upload: upload.ID, PartNumber: part.GetNumber(), Role: segment.RolePart}
 	if part.Appended == nil {
+		binding := segment.Binding{Key: upload.Key, Upload: upload.ID, PartNumber: part.GetNumber(), Role: segment.RolePart}
 		return d.OpenSegment(upload.Bucket, binding, part.Segment)
 	}
-	opened, ids := &Version{downloader: d, binding: binding, sources: map[segment.ID]*source{}}, slices.Compact(part.ListSources())
-	records, err := d.getSources(ctx, ids)
-	for index := 0; err == nil && index < len(records); index++ {
-		opened.sources[ids[index]], err = d.newSource(&records[index], ids[index], upload.Bucket, upload.Key)
-	}
+	opened, err := d.openExtents(ctx, upload, part)
 	if err != nil {
 		return nil, err
 	}
 	return opened, opened.setPartPieces(manifest.ListPieces([]catalog.Part{part}))
 }
 
-// setPartPieces makes the last of pieces, whose sources must be known, the head.
+// ReadStream returns the bytes of a stream that is not committed yet. part lists its pieces.
+func (d *Downloader) ReadStream(ctx context.Context, upload catalog.UploadReference, part catalog.Part) (io.ReadCloser, error) {
+	opened, err := d.openExtents(ctx, upload, part)
+	if err != nil {
+		return nil, err
+	}
+	if err := opened.setPieces(manifest.ListPieces([]catalog.Part{part})); err != nil {
+		return nil, err
+	}
+	// A stream has no trailer. Its writer knows its size, and every row authenticates its own offset.
+	load, _ := opened.claimTrailer()
+	close(load.done)
+	return opened.NewReader(ctx, 0, opened.GetSize(), true), nil
+}
+
+// openExtents returns a Version that has the sources of an appended part, and no pieces yet.
+func (d *Downloader) openExtents(ctx context.Context, upload catalog.UploadReference, part catalog.Part) (*Version, error) {
+	binding := segment.Binding{Key: upload.Key, Upload: upload.ID, PartNumber: part.GetNumber(), Role: segment.RolePart}
+	opened := &Version{downloader: d, binding: binding, sources: map[segment.ID]*source{}}
+	ids := slices.Compact(part.ListSources())
+	records, err := d.getSources(ctx, ids)
+	for index := 0; err == nil && index < len(records); index++ {
+		opened.sources[ids[index]], err = d.newSource(&records[index], ids[index], upload.Bucket, upload.Key)
+	}
+	return opened, err
+}
+
+// setPartPieces is setPieces for a part, which ends with a trailer.
 func (v *Version) setPartPieces(pieces []manifest.Piece) error {
 	if len(pieces) == 0 || pieces[len(pieces)-1].TrailerLength < transfer.TrailerAlignment {
 		return errcode.New(errcode.Corrupt, "the part has no trailer")
 	}
+	return v.setPieces(pieces)
+}
+
+// setPieces makes the last of pieces, whose sources must be known, the head.
+func (v *Version) setPieces(pieces []manifest.Piece) error {
 	pieces = slices.Clone(pieces)
 	for index := range pieces {
 		pieces[index].FileOffset = pieces[index].Offset

@@ -25,7 +25,18 @@ type ObjectRequest struct {
 	Hash io.Writer
 	// CommitVersion completes and sends the request, which has the key and the segments. Its errors are those of WriteRequest.Commit.
 	CommitVersion func(context.Context, catalog.CommitRequest) error
+	// ReadStream, unless nil, reads back a stream that is not committed yet.
+	ReadStream func(context.Context, catalog.UploadReference, catalog.Part) (io.ReadCloser, error)
+
+	// repetitionCount counts the earlier streams of this write, whose extents have lost too many shares before their commit.
+	repetitionCount int
 }
+
+// maxStreamRepetitionCount ends the repetitions of a stream if the catalog's leader cannot reach servers that this client can.
+const maxStreamRepetitionCount = 3
+
+// errStreamDegraded ends the write of a head whose stream is written again.
+var errStreamDegraded = errors.New("the extents of the stream violate the write rule")
 
 func (u *Uploader) newPieceReader(in *input) (*piece.Reader, error) {
 	config := u.credentials.GetConfig()
@@ -83,7 +94,11 @@ func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectReq
 	part, err := sink.part.waitForResult(ctx, err)
 	if u.Budget.RemovePieceTransfer(); err == nil {
 		sink.queue.Drain()
-		err = u.writeStreamHead(ctx, request, upload, part)
+		canRepeat := request.repetitionCount < maxStreamRepetitionCount && (in.seeker != nil || request.ReadStream != nil)
+		err = u.writeStreamHead(ctx, request, upload, part, canRepeat)
+	}
+	if errors.Is(err, errStreamDegraded) {
+		return writer.repeatStream(ctx, in, request, upload, part)
 	}
 	if err != nil && !errors.Is(err, errcode.ErrOutcomeUnknown) {
 		writer.abortStream(upload)
@@ -94,7 +109,38 @@ func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectReq
 	return err
 }
 
-func (u *Uploader) writeStreamHead(ctx context.Context, request ObjectRequest, upload catalog.UploadReference, part *catalog.Part) error {
+// repeatStream writes the bytes of a stream to new extents, and ends the stream. in is its input, and part lists its pieces.
+func (w *extentWriter) repeatStream(ctx context.Context, in *input, request ObjectRequest, upload catalog.UploadReference, part *catalog.Part) error {
+	u := w.uploader
+	u.retryCount.Add(1)
+	request.repetitionCount++
+	request.Hash = nil
+	request.SizeHint = part.GetSize()
+	if in.seeker != nil {
+		// The new stream must not count for the quota beside this one.
+		abortContext, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
+		defer cancel()
+		if err := u.catalog.AbortUpload(abortContext, upload); err != nil {
+			return errcode.New(errcode.Unavailable, "nothing was stored: %v; send it again", err)
+		}
+		if err := in.rewind(); err != nil {
+			return err
+		}
+		request.Input = in.seeker
+		return u.WriteObject(ctx, request)
+	}
+	defer w.abortStream(upload)
+	reader, err := request.ReadStream(ctx, upload, *part)
+	if err != nil {
+		return errcode.New(errcode.Unavailable, "nothing was stored: servers were lost during the write, and it cannot be read back (%v); send it again", err)
+	}
+	defer reader.Close()
+	request.Input = struct{ io.Reader }{reader}
+	return u.WriteObject(ctx, request)
+}
+
+// writeStreamHead commits a stream. If its extents violate the write rule, it returns errStreamDegraded if canRepeat, and otherwise waits for their repair.
+func (u *Uploader) writeStreamHead(ctx context.Context, request ObjectRequest, upload catalog.UploadReference, part *catalog.Part, canRepeat bool) error {
 	encoded, head := manifest.Encode([]catalog.Part{*part}), request.WriteRequest
 	head.Binding.Upload, head.Input, head.SizeHint = upload.ID, bytes.NewReader(encoded.Payload), 0
 	head.GetTrailer = func() (transfer.Trailer, error) {
@@ -103,7 +149,11 @@ func (u *Uploader) writeStreamHead(ctx context.Context, request ObjectRequest, u
 		return trailer, err
 	}
 	head.Commit = func(ctx context.Context, written catalog.WrittenSegment) error {
-		return request.CommitVersion(ctx, catalog.CommitRequest{Key: upload.Key, Head: written, Manifest: encoded.Summary})
+		err := request.CommitVersion(ctx, catalog.CommitRequest{Key: upload.Key, Head: written, Manifest: encoded.Summary})
+		if canRepeat && errors.Is(err, errcode.ErrStale) && catalog.IsDegradedSourcesError(err) {
+			return errStreamDegraded
+		}
+		return err
 	}
 	return u.WriteSegment(ctx, head)
 }

@@ -71,6 +71,17 @@ type Request struct {
 	IsLeaderConfig bool `cbor:"6,keyasint,omitempty"`
 	// Person is that of catalog.WithPerson.
 	Person string `cbor:"90,keyasint,omitempty"`
+	// SourceStates is the result of the leader's probe for each version that the mutation acknowledges: those of a
+	// catalog.ConfirmVersionsRequest, or else one. It is empty if all are durable, and needs format 6.
+	SourceStates []catalog.SourceState `cbor:"130,keyasint,omitempty"`
+}
+
+// GetSourceState returns the element of SourceStates at index.
+func (r *Request) GetSourceState(index int) catalog.SourceState {
+	if index >= len(r.SourceStates) {
+		return catalog.SourcesDurable
+	}
+	return r.SourceStates[index]
 }
 
 // Initialization is the first command of each term. It creates the state, adapts a restored one, or upgrades its format.

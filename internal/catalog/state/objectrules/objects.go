@@ -58,6 +58,9 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
 		return err
 	}
+	if err := t.checkSourcesDurable(request.Key, previous); err != nil {
+		return err
+	}
 	if err := t.registerHead(object, &request.Head, request.Tags); err != nil {
 		return err
 	}

@@ -35,6 +35,11 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 		if err == nil {
 			err = t.checkKeyUnchanged(bucket, key, previous)
 		} else if errcode.GetCode(err) == errcode.WriteOnce && condition.IfMatch != nil {
+			if commit := t.Request.Mutation.Commit; commit != nil && commit.MayRepeatWrite() {
+				if err := t.checkRepeatedWrite(key, previous); err != nil {
+					return err
+				}
+			}
 			// This refusal is the only one that writes: a gateway acknowledges the repetition of a write with it.
 			t.renewCurrentVersion(bucket.Name, key, previous)
 		}
@@ -56,6 +61,7 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
 	object.FileTime = previous.FileTime
+	object.TimeBeforeRenewal = previous.TimeBeforeRenewal
 	object.PendingMoveCount, object.TagsChangedAt = previous.PendingMoveCount, previous.TagsChangedAt
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases
 	return nil

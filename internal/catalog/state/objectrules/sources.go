@@ -35,6 +35,58 @@ func (t *Rules) prepareStreamCommit(request *catalog.CommitRequest, object *sche
 	return stream, nil
 }
 
+// checkSourcesDurable applies the leader's probe to a mutation that acknowledges a version of key with segments that were registered earlier.
+// previous is the version that it replaces, or nil. Package writerule selects the segments.
+func (t *Rules) checkSourcesDurable(key string, previous *schema.ObjectRecord) error {
+	state := t.Request.GetSourceState(0)
+	commit := t.Request.Mutation.Commit
+	isRename := commit != nil && commit.IsSharingMove() && previous == nil
+	switch {
+	case !t.HasFormat6() || state == catalog.SourcesDurable || isRename:
+		return nil
+	case state == catalog.SourcesUnknown:
+		return t.DeferRequest(errcode.Unavailable, "%v", state.GetError(key))
+	case commit != nil && commit.Original != nil:
+		// The client then encodes the bytes again.
+		return errcode.New(errcode.InvalidPart, "%v", state.GetError(commit.Original.Key))
+	default:
+		// An upload or stream stays, and its writer tries again with another head. The writer of a stream may also read it back.
+		return errcode.New(errcode.Stale, "%v", state.GetError(key))
+	}
+}
+
+// getStoredVersionState returns whether object, which may be nil, can be acknowledged again. index is that of GetSourceState.
+func (t *Rules) getStoredVersionState(object *schema.ObjectRecord, index int) catalog.SourceState {
+	switch {
+	case object == nil:
+		return catalog.SourcesAbsent
+	case object.Lock.IsWithdrawn:
+		return catalog.SourcesWithdrawn
+	default:
+		return t.Request.GetSourceState(index)
+	}
+}
+
+// checkRepeatedWrite returns the refusal of a request that repeats the write of object, a version of key. object is nil if it has ended since.
+func (t *Rules) checkRepeatedWrite(key string, object *schema.ObjectRecord) error {
+	switch state := t.getStoredVersionState(object, 0); {
+	case !t.HasFormat6() || state == catalog.SourcesAbsent:
+		return nil
+	case state == catalog.SourcesWithdrawn:
+		return state.GetError(key)
+	default:
+		return t.checkSourcesDurable(key, object)
+	}
+}
+
+// ConfirmVersions changes nothing.
+func (t *Rules) ConfirmVersions(request *catalog.ConfirmVersionsRequest) {
+	for index, named := range request.Versions {
+		object := t.FindVersionRecord(request.Bucket, named.Key, named.Version)
+		t.Result.SourceStates = append(t.Result.SourceStates, t.getStoredVersionState(object, index))
+	}
+}
+
 // checkPartSources requires that summary, which may be nil, describes exactly parts. It charges object for their extents.
 func (t *Rules) checkPartSources(upload *schema.UploadRecord, object *schema.ObjectRecord, parts []catalog.Part, summary *catalog.ManifestSummary) error {
 	if summary == nil {

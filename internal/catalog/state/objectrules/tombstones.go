@@ -53,6 +53,7 @@ func (t *Rules) storeTombstone(bucket, name string, removed *schema.ObjectRecord
 // recordCurrentVersion sets the history of object, which becomes the current version of key in place of previous, which may be nil.
 func (t *Rules) recordCurrentVersion(bucket, key string, previous, object *schema.ObjectRecord) {
 	object.ChangedAt = t.Counters.Position
+	object.TimeBeforeRenewal = 0
 	if previous != nil {
 		object.History = catalog.KeyHistory{OtherVersionUntil: t.Counters.Position, HasPredecessor: true}
 		return
@@ -77,6 +78,9 @@ func (t *Rules) recordWrittenVersion(bucket, key string, previous, object *schem
 // renewCurrentVersion counts as a change of key for an acknowledged request that leaves current in place.
 func (t *Rules) renewCurrentVersion(bucket, key string, current *schema.ObjectRecord) {
 	current.History = t.GetKeyHistory(current)
+	if t.HasFormat6() {
+		current.TimeBeforeRenewal += time.Duration(t.Counters.Position - current.ChangedAt)
+	}
 	current.ChangedAt = t.Counters.Position
 	t.StoreRecord(schema.MakeObjectKey(bucket, key), current)
 }

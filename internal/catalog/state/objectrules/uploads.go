@@ -79,6 +79,10 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	completedKey := schema.MakeUploadKey(schema.TableCompletedUpload, &request.Upload)
 	var completed schema.UploadRecord
 	if t.LoadRecord(completedKey, &completed) && completed.Upload.Completion.PartsHash == partsHash {
+		version := t.FindVersionRecord(request.Upload.Bucket, request.Upload.Key, completed.Upload.Completion.Version.ID)
+		if err := t.checkRepeatedWrite(request.Upload.Key, version); err != nil {
+			return err
+		}
 		t.Result.Version = &completed.Upload.Completion.Version
 		t.DeclareDead(head.Descriptor.ComputeID(), head.Placement)
 		return nil
@@ -108,6 +112,9 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	}
 	source, err := t.prepareWrittenSource(bucket, upload, previous, request.Condition)
 	if err != nil {
+		return err
+	}
+	if err := t.checkSourcesDurable(request.Upload.Key, previous); err != nil {
 		return err
 	}
 	if err := t.registerHead(object, &request.Head, request.Tags); err != nil {

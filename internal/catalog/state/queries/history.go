@@ -82,6 +82,15 @@ func (v *View) FindVersion(bucket, key string, id catalog.Tag) (*schema.ObjectRe
 	return nil, v.FindHistoryEntry(bucket, key, id)
 }
 
+// FindVersionRecord returns the current or kept version of key that id selects, or nil.
+func (v *View) FindVersionRecord(bucket, key string, id catalog.Tag) *schema.ObjectRecord {
+	current, entry := v.ResolveVersion(bucket, key, id)
+	if entry != nil {
+		return entry.Object
+	}
+	return current
+}
+
 // IsLatestEntry also compares the time, because an undelete makes an earlier ID the latest again.
 func (v *View) IsLatestEntry(bucket, key string, expected *catalog.EntryReference) bool {
 	latest := v.FindLatestEntry(bucket, key)

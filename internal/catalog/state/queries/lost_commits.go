@@ -86,7 +86,8 @@ func (v *View) dependsOnLostCommits(mutation *catalog.Mutation) bool {
 			return target.IfMatch != nil || v.FindObject(mutation.Delete.Bucket, target.Key) == nil
 		})
 	default:
-		return mutation.Undelete != nil || mutation.DeleteBucket != nil || mutation.SetTags != nil || mutation.SetLock != nil || mutation.SetFileTime != nil
+		return mutation.Undelete != nil || mutation.DeleteBucket != nil || mutation.SetTags != nil || mutation.SetLock != nil || mutation.SetFileTime != nil ||
+			mutation.ConfirmVersions != nil
 	}
 }
 

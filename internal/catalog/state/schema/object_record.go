@@ -23,7 +23,9 @@ type ObjectRecord struct {
 	HasAmbiguousDate bool
 	// ChangedAt is the position at which the version last became current, or 0 before format 5.
 	ChangedAt catalog.Position
-	History   catalog.KeyHistory
+	// TimeBeforeRenewal is how long the version had been current when a repeated write last raised ChangedAt. It needs format 6.
+	TimeBeforeRenewal time.Duration
+	History           catalog.KeyHistory
 	// PendingMoveCount counts the copies with catalog.Condition.MayStartMove for which no delete has been refused yet.
 	PendingMoveCount int
 	// HasManifest means that Head seals a manifest, and that PartList holds the version's sources. Hint is its layout hint.
@@ -71,11 +73,12 @@ type versionedObject struct {
 	Lock             objectlock.Lock     `cbor:"110,keyasint,omitzero"`
 	LockSequence     uint64              `cbor:"111,keyasint,omitempty"`
 	catalog.KeyHistory
-	Tags          segment.ID        `cbor:"120,keyasint,omitzero"`
-	TagsChangedAt catalog.Position  `cbor:"121,keyasint,omitempty"`
-	FileTime      catalog.Timestamp `cbor:"170,keyasint,omitempty"`
-	TagsSetAt     catalog.Timestamp `cbor:"140,keyasint,omitempty"`
-	IsLoggedCopy  bool              `cbor:"141,keyasint,omitempty"`
+	Tags              segment.ID        `cbor:"120,keyasint,omitzero"`
+	TagsChangedAt     catalog.Position  `cbor:"121,keyasint,omitempty"`
+	FileTime          catalog.Timestamp `cbor:"170,keyasint,omitempty"`
+	TagsSetAt         catalog.Timestamp `cbor:"140,keyasint,omitempty"`
+	IsLoggedCopy      bool              `cbor:"141,keyasint,omitempty"`
+	TimeBeforeRenewal time.Duration     `cbor:"130,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -94,7 +97,7 @@ func (r *ObjectRecord) GetSummary() catalog.VersionSummary {
 // ComputeAge returns for how long the version has been current, at least. A wrong wall clock at its commit cannot raise that, because
 // positions follow no date; after a restore they do, and the confirmed time bounds it.
 func (r *ObjectRecord) ComputeAge(confirmedTime objectlock.Time, position catalog.Position) time.Duration {
-	return min(time.Duration(confirmedTime)-time.Duration(r.ModifiedAt), time.Duration(position-r.ChangedAt))
+	return min(time.Duration(confirmedTime)-time.Duration(r.ModifiedAt), time.Duration(position-r.ChangedAt)+r.TimeBeforeRenewal)
 }
 
 func (r *ObjectRecord) HasTags() bool { return r.Tags != segment.ID{} }
@@ -111,7 +114,7 @@ func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
 		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt, r.FileTime,
-		r.TagsSetAt, r.IsLoggedCopy,
+		r.TagsSetAt, r.IsLoggedCopy, r.TimeBeforeRenewal,
 	}), nil
 }
 
@@ -126,6 +129,7 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.RestoredAt, r.Aliases, r.WriteDuration, r.IsVersioned = stored.RestoredAt, stored.Aliases, stored.WriteDuration, !stored.IsNull
 	r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount, r.History = stored.HasAmbiguousDate, stored.ChangedAt, stored.PendingMoveCount, stored.KeyHistory
 	r.HasManifest, r.Hint, r.Tags, r.TagsChangedAt = stored.HasManifest, stored.Hint, stored.Tags, stored.TagsChangedAt
+	r.TimeBeforeRenewal = stored.TimeBeforeRenewal
 	r.Lock, r.LockSequence = stored.Lock, stored.LockSequence
 	r.FileTime = stored.FileTime
 	r.TagsSetAt = stored.TagsSetAt
