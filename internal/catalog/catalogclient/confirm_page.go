@@ -41,6 +41,8 @@ type pageFormat[Page any, Name cmp.Ordered, Entry any] struct {
 	completePage func(page *Page, merged pageContents[Name, Entry], pages []*Page) bool
 	// findAgreedEntries replaces findEqualValue if it is set.
 	findAgreedEntries func([]*namedEntries[Entry]) *namedEntries[Entry]
+	// needsOneState is set if one change can affect several names, as a rename does. A mix of several answers could then lack a file.
+	needsOneState bool
 }
 
 func (f pageFormat[Page, Name, Entry]) getLimit() int {
@@ -81,7 +83,13 @@ func (f pageFormat[Page, Name, Entry]) decidePage(pages []*Page) *Page {
 	if equal := findEqualValue(pages); equal != nil {
 		return equal
 	}
-	merged, page := f.mergePages(pages), new(Page)
+	page := new(Page)
+	var merged pageContents[Name, Entry]
+	if f.needsOneState {
+		merged = f.selectConfirmedPage(pages)
+	} else {
+		merged = f.mergePages(pages)
+	}
 	if count := merged.countItems(); merged.isTruncated && (count == 0 || count < f.getLimit() && len(pages) == agreeingVoterCount) {
 		return nil
 	}
@@ -89,6 +97,34 @@ func (f pageFormat[Page, Name, Entry]) decidePage(pages []*Page) *Page {
 		return nil
 	}
 	return page
+}
+
+// selectConfirmedPage returns the one of pages on each of whose names, and on the absence of each other name, some other page agrees.
+// Failing that, it returns the longest such start of a truncated page, which may be empty. So a listing that fits in one page is always one state.
+func (f pageFormat[Page, Name, Entry]) selectConfirmedPage(pages []*Page) pageContents[Name, Entry] {
+	f.findAgreedEntries = func(candidates []*namedEntries[Entry]) *namedEntries[Entry] {
+		for _, other := range candidates[1:] {
+			if findEqualValue([]*namedEntries[Entry]{candidates[0], other}) != nil {
+				return candidates[0]
+			}
+		}
+		return nil
+	}
+	longest := pageContents[Name, Entry]{isTruncated: true}
+	for index, page := range pages {
+		contents := f.getContents(page)
+		if contents.isTruncated && contents.countItems() == 0 {
+			continue
+		}
+		confirmed := f.mergePages(slices.Concat(pages[index:], pages[:index]))
+		if !confirmed.isTruncated || confirmed.countItems() == f.getLimit() {
+			return confirmed
+		}
+		if contents.isTruncated && confirmed.countItems() > longest.countItems() {
+			longest = confirmed
+		}
+	}
+	return longest
 }
 
 // mergePages ends before the first name on which no two pages agree.

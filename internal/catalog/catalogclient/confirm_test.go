@@ -222,3 +222,22 @@ func TestListingUnderWritesAndOneLiarHasExactlyTheStableKeys(t *testing.T) {
 		}
 	})
 }
+
+// One file is renamed between any two of the first answers. A majority of those agrees on the absence of each of its names.
+func TestListingHasOneNameOfARenamedFile(t *testing.T) {
+	clustertest.RunBubble(t, func(t *testing.T) {
+		var answerCount, renameCount int
+		client := startMockVoters(t, catalog.ListEndpoint, 0, func(request *catalog.ListRequest, _ bool) (*catalog.ListResponse, error) {
+			answerCount++
+			return makePage([]string{"a", fmt.Sprint("file.", min(answerCount, renameCount)), "z"}, request), nil
+		})
+		for renameCount = 1; renameCount < 8; renameCount++ {
+			answerCount = 0
+			page, err := client.List(t.Context(), catalog.ListRequest{Limit: 10})
+			require.NoError(t, err)
+			require.False(t, page.IsTruncated)
+			require.Len(t, page.Objects, 3, "%d renames", renameCount)
+			time.Sleep(time.Second) // The surplus answers arrive.
+		}
+	})
+}

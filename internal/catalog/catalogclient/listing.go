@@ -11,6 +11,7 @@ import (
 
 // In a listing, each name's entries were current at some time during the call, and so was the absence of every other name up
 // to the end of the page. A truncated page has as many entries as its limit, unless the listing is a filtered one.
+// A listing of keys or versions that fits in one page is one state of the catalog.
 
 // List returns one page of a bucket's keys.
 func (c *Client) List(ctx context.Context, request catalog.ListRequest) (*catalog.ListResponse, error) {
@@ -29,7 +30,7 @@ func (c *Client) List(ctx context.Context, request catalog.ListRequest) (*catalo
 func newObjectFormat(limit int) pageFormat[catalog.ListResponse, string, catalog.ListedObject] {
 	type contents = pageContents[string, catalog.ListedObject]
 	return pageFormat[catalog.ListResponse, string, catalog.ListedObject]{
-		limit: limit, maxLimit: catalog.MaxListLimit,
+		limit: limit, maxLimit: catalog.MaxListLimit, needsOneState: true,
 		getName: func(object *catalog.ListedObject) string { return object.Key },
 		getContents: func(page *catalog.ListResponse) contents {
 			return contents{entries: page.Objects, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}
@@ -52,7 +53,7 @@ func newObjectFormat(limit int) pageFormat[catalog.ListResponse, string, catalog
 func (c *Client) ListVersions(ctx context.Context, request catalog.ListVersionsRequest) (*catalog.ListVersionsResponse, error) {
 	type contents = pageContents[string, catalog.ListedVersion]
 	return queryFullPage(ctx, c, catalog.VersionsEndpoint, &request, pageFormat[catalog.ListVersionsResponse, string, catalog.ListedVersion]{
-		limit: request.Limit, maxLimit: catalog.MaxListLimit,
+		limit: request.Limit, maxLimit: catalog.MaxListLimit, needsOneState: true,
 		getName: func(version *catalog.ListedVersion) string { return version.Key },
 		getContents: func(page *catalog.ListVersionsResponse) contents {
 			return contents{entries: page.Versions, commonPrefixes: page.CommonPrefixes, isTruncated: page.IsTruncated}

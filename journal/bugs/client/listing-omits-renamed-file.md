@@ -1,0 +1,15 @@
+# A listing had no name of a file that was renamed meanwhile
+
+**Found by** a tester (a model).
+
+**Symptom.** A complete listing of one page lacked a file that was renamed twice during the call.
+
+**Cause.** The client took the majority for each name separately. If three voters answer with three names of one file, two agree on the absence of each.
+
+**Fix.** A page of keys or versions is now the answer of one voter, of which others confirm every entry and every absence. Requiring two equal answers was rejected, because a busy bucket seldom gives them.
+
+**Cost.** A listing asks more voters while one key changes several times within a round trip.
+
+**Remains.** Each page is one state, but a listing of several pages is not: a rename to a key before the cursor hides the file, as in S3.
+
+**Test.** `TestListingHasOneNameOfARenamedFile`
