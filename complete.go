@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -62,6 +63,7 @@ func (c *Client) commitParts(ctx context.Context, upload Upload, parts []PartInf
 		metadata, err = c.ReadUploadMetadata(ctx, upload)
 	}
 	metadata, tags := splitUploadTags(metadata)
+	maps.Copy(tags, options.tags)
 	if err == nil {
 		metadata, err = mergeMetadata(metadata, options.Metadata)
 	}

@@ -146,7 +146,7 @@ func (o *Object) useRange(ctx context.Context, offset, length int64, use func(io
 
 // rewriteParts keeps the parts as they are, because S3 checksums and requests by part number depend on them.
 func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key string, metadata Metadata, tags Tags, conditions Conditions) (ObjectInfo, error) {
-	upload, err := c.CreateTaggedUpload(ctx, bucket, key, metadata, tags)
+	upload, err := c.CreateUpload(ctx, bucket, key, metadata)
 	if err != nil {
 		return ObjectInfo{}, err
 	}
@@ -178,7 +178,7 @@ func (c *Client) rewriteParts(ctx context.Context, object *Object, bucket, key s
 	}
 	var info ObjectInfo
 	if err = transfers.Wait(); err == nil {
-		info, err = c.CompleteUpload(ctx, upload, parts, CompleteOptions{Conditions: conditions})
+		info, err = c.CompleteUpload(ctx, upload, parts, CompleteOptions{Conditions: conditions, tags: tags})
 	} else if errors.Is(err, ErrOutcomeUnknown) {
 		err = errcode.New(errcode.Unavailable, "the key is unchanged, because a part failed: %v", err)
 	}

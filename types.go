@@ -296,4 +296,7 @@ type CompleteOptions struct {
 	MinPartSize int64
 	// RecordWriteDuration starts ObjectInfo.WriteDuration at CreateUpload.
 	RecordWriteDuration bool
+
+	// tags are added to those of CreateTaggedUpload. Unlike those, they do not count toward MaxMetadataSize.
+	tags Tags
 }

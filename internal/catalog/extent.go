@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"crypto/sha256"
+	"time"
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -65,7 +66,7 @@ func (p *AppendedPart) GetSize() (size int64) {
 
 // ExtendUploadRequest raises the committed length of an extent of the upload Extent.Record.Upload, and records the parts that end
 // within that length. The first request for an extent registers it, and a refusal of that one makes the extent dead. A later refusal
-// has no effect. Requests may overtake each other, because the length never falls.
+// has no effect, except one for the quota in format 6: that ends a stream, and charges any other upload for the rows. Requests may overtake each other, because the length never falls.
 type ExtendUploadRequest struct {
 	Key string `cbor:"1,keyasint"`
 	// Extent has no lengths and no part number. Its acknowledgements are those of the servers that have synced RowCount rows.
@@ -74,8 +75,10 @@ type ExtendUploadRequest struct {
 	// Parts replace earlier parts with their numbers, in order. Their pieces may be in any extent of the upload. A stream has none.
 	Parts []AppendedPart `cbor:"4,keyasint,omitempty"`
 	// StartsStream creates the upload, as a stream's, unless it exists. It must not be set once a request of the upload has succeeded.
-	// Such an upload ends when it has been neither extended nor renewed for topology.Timing.GetAbandonTimeout.
+	// Such an upload ends when it has been neither extended nor renewed for topology.Timing.GetStreamLifetime.
 	StartsStream bool `cbor:"5,keyasint,omitempty"`
+	// WriterTimeout may accompany StartsStream. It is the longest outage that the writer waits for, and needs format 6.
+	WriterTimeout time.Duration `cbor:"130,keyasint,omitempty"`
 }
 
 // GetUpload returns the upload that the request extends.

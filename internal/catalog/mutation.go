@@ -245,6 +245,8 @@ type MutationResult struct {
 	IsUnfinished bool `cbor:"160,keyasint,omitempty"`
 	// SourceStates has an element for each version of a ConfirmVersionsRequest.
 	SourceStates []SourceState `cbor:"130,keyasint,omitempty"`
+	// RemainingQuota follows the extension of a multipart upload in format 6. It is the bytes that its lab may add, or nil without a quota.
+	RemainingQuota *int64 `cbor:"131,keyasint,omitempty"`
 	// Ticket is the leader's addition to its reply, and is not stored.
 	Ticket Ticket `cbor:"20,keyasint,omitempty"`
 }

@@ -17,15 +17,26 @@ type PartResult struct {
 	Err  error
 }
 
+// Extension is the result of ExtendUpload.
+type Extension struct {
+	// Parts has an element for each part of the request.
+	Parts []PartResult
+	// RemainingQuota is that of catalog.MutationResult.
+	RemainingQuota *int64
+}
+
 // partContextsKey is the key of a context value that maps the salt of each part of an ExtendUpload to its caller's context.
 type partContextsKey struct{}
 
-// ExtendUpload commits rows of an extent and the parts that end within them, and returns one result for each part. Its errors are those
+// ExtendUpload commits rows of an extent and the parts that end within them. Its errors are those
 // of RegisterPart; after errcode.ErrStale the writer must continue in a new extent.
 //
 // partContexts is nil, or holds the context of each part's caller. A part is left out of every attempt that starts after its context
 // has ended, so that it cannot replace a later attempt of that part. It then gets its context's error.
-func (c *Client) ExtendUpload(ctx context.Context, request catalog.ExtendUploadRequest, partContexts []context.Context) ([]PartResult, error) {
+func (c *Client) ExtendUpload(ctx context.Context, request catalog.ExtendUploadRequest, partContexts []context.Context) (*Extension, error) {
+	if !request.StartsStream || !c.GetCachedMap().HasFormat6() {
+		request.WriterTimeout = 0
+	}
 	contexts := map[segment.Salt]context.Context{}
 	for index, partContext := range partContexts {
 		contexts[request.Parts[index].Salt] = partContext
@@ -49,7 +60,7 @@ func (c *Client) ExtendUpload(ctx context.Context, request catalog.ExtendUploadR
 			results[index].Part = &catalog.Part{Appended: &part, ModifiedAt: result.Time}
 		}
 	}
-	return results, nil
+	return &Extension{Parts: results, RemainingQuota: result.RemainingQuota}, nil
 }
 
 // dropCancelledParts precedes each use of a new ticket, which vouches for the callers of all remaining parts.
@@ -61,7 +72,7 @@ func dropCancelledParts(ctx context.Context, request catalog.ExtendUploadRequest
 	return &request
 }
 
-// RenewStream keeps a stream's upload for another topology.Timing.GetAbandonTimeout, or fails with errcode.ErrUploadNotFound.
+// RenewStream keeps a stream's upload for another topology.Timing.GetStreamLifetime, or fails with errcode.ErrUploadNotFound.
 func (c *Client) RenewStream(ctx context.Context, upload catalog.UploadReference) error {
 	_, err := c.executeMutation(ctx, &catalog.Mutation{RenewStream: &upload})
 	return err

@@ -348,3 +348,58 @@ func TestRestoredExtentNeedsItsShares(t *testing.T) {
 	h.requireCode(errcode.OK, h.makeStreamCommit(1, stream))
 	h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &part}))
 }
+
+func (h *harness) setLabQuota(quotaBytes int64) {
+	h.requireCode(errcode.OK, catalog.Mutation{SetQuota: &catalog.QuotaRequest{Lab: "lab", QuotaBytes: quotaBytes}})
+}
+
+func TestRefusedRowsOfARegisteredExtentAreCharged(t *testing.T) {
+	h := newHarness(t)
+	h.setLabQuota(1_000_000)
+	upload := h.createUpload("key")
+	extent := h.newExtent(upload)
+	small := extent.appendPart(1, 4)
+	result := h.requireCode(errcode.OK, extent.makeExtension(small))
+	require.EqualValues(t, 1_000_000-4, *result.RemainingQuota)
+	h.requireCode(errcode.Quota, extent.makeExtension(extent.appendPart(2, 40_000_000)))
+	require.Greater(t, h.GetUsage("lab").UploadBytes, int64(40_000_000))
+	h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &small}))
+	require.Greater(t, h.GetUsage("lab").ObjectBytes, int64(40_000_000))
+	require.Zero(t, h.GetUsage("lab").UploadBytes)
+}
+
+func TestStreamsCountForTheQuota(t *testing.T) {
+	h := newHarness(t)
+	h.setLabQuota(15 * extentRowSize)
+	first := h.newStream("first", 11)
+	h.requireCode(errcode.OK, first.makeExtension())
+	h.requireCode(errcode.Quota, h.newStream("second", 11).makeExtension())
+
+	refused := h.newStream("refused", 2)
+	h.requireCode(errcode.OK, refused.makeExtension())
+	refused.RowCount = 11
+	h.requireCode(errcode.Quota, refused.makeExtension())
+	h.advanceClock(time.Nanosecond)
+	require.Equal(t, catalog.ShareDead, h.getExtentStatement(refused).State)
+
+	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, first))
+	require.Zero(t, h.GetUsage("lab").UploadBytes)
+	// An overwrite needs no room beside the version that it replaces.
+	overwrite := h.newStream("first", 11)
+	h.requireCode(errcode.OK, overwrite.makeExtension())
+	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, overwrite))
+	require.EqualValues(t, 11*extentRowSize, h.GetUsage("lab").ObjectBytes)
+}
+
+func TestStreamsCountForTheLimitOnUploads(t *testing.T) {
+	h := newHarness(t)
+	bucket, err := h.GetBucketRecord(testBucket)
+	require.NoError(t, err)
+	bucket.UploadCount = catalog.MaxUploadCount - 1
+	h.setRecord(schema.MakeNameKey(schema.TableBucket, testBucket), bucket)
+	first := h.newStream("first", 1)
+	h.requireCode(errcode.OK, first.makeExtension())
+	h.requireCode(errcode.Quota, h.newStream("second", 1).makeExtension())
+	h.requireCode(errcode.OK, h.makeStreamCommit(1, first))
+	h.requireCode(errcode.OK, h.newStream("second", 1).makeExtension())
+}

@@ -57,6 +57,8 @@ type extent struct {
 	// isCommitting is set during a commit, and hasSentCommit from the first on.
 	isCommitting, hasSentCommit bool
 	commitErr                   error
+	// remainingQuota is that of the last commit, or nil.
+	remainingQuota *int64
 	// isEnded prevents further commits.
 	isEnded bool
 }
@@ -130,6 +132,9 @@ func (e *extent) selectStepLocked() extentStep {
 	w, now := e.writer, wait.GetMonotonicTime()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if len(w.queue) > 0 && e.mayExceedQuotaLocked(w.queue[0]) {
+		e.isClosing = true
+	}
 	isFull := e.isClosing || e.rowCount-e.committedRowCount >= maxUncommittedRowCount
 	switch {
 	case len(w.queue) > 0 && !isFull:
@@ -152,6 +157,19 @@ func (e *extent) selectStepLocked() extentStep {
 		e.pollTimer.Reset(e.pieceTime + idleTimeout - now)
 	}
 	return waitStep
+}
+
+// mayExceedQuotaLocked reports whether the catalog may refuse the commit of next. The piece then belongs in a new extent, which that
+// refusal erases. The refused rows of a registered extent stay, and are charged.
+func (e *extent) mayExceedQuotaLocked(next *pendingPiece) bool {
+	if e.remainingQuota == nil {
+		return false
+	}
+	uncommittedBytes := next.buffer.GetLength()
+	for _, pending := range e.assigned {
+		uncommittedBytes += pending.buffer.GetLength()
+	}
+	return uncommittedBytes > *e.remainingQuota
 }
 
 // appendPiece gives the last of assigned its rows, and starts to encode and send them.

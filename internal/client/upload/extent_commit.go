@@ -45,6 +45,7 @@ func (e *extent) prepareCommitLocked(sync *writeBatch) *extentCommit {
 	c := &extentCommit{request: catalog.ExtendUploadRequest{
 		Key: w.request.Binding.Key, Extent: e.describeSegmentLocked(e.state.ListSyncAcknowledgements(&sync.Batch)),
 		RowCount: (sync.getShareEnd() - segment.KeyBlockSize) / segment.BlockSize, StartsStream: w.isStream && !w.hasCommitted,
+		WriterTimeout: e.uploader.Timeout,
 	}}
 	w.mayHaveCommitted = true
 	for _, pending := range e.assigned {
@@ -68,11 +69,11 @@ func (e *extent) commit(c *extentCommit) {
 	for _, part := range c.parts {
 		partContexts = append(partContexts, part.ctx)
 	}
-	results, err := u.catalog.ExtendUpload(ctx, c.request, partContexts)
+	extension, err := u.catalog.ExtendUpload(ctx, c.request, partContexts)
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	defer wait.SendSignal(e.signal)
-	e.writer.recordCommit(c, results, wait.GetMonotonicTime()-e.syncTime, err)
+	e.writer.recordCommit(c, extension, wait.GetMonotonicTime()-e.syncTime, err)
 	if e.isCommitting = false; err != nil {
 		if e.commitErr, e.err = err, err; errors.Is(err, errcode.ErrStale) && e.isPlacementReplaced(u.catalog.GetCachedMap()) {
 			e.deadline.Restart(wait.GetMonotonicTime())
@@ -83,17 +84,18 @@ func (e *extent) commit(c *extentCommit) {
 		u.degradedCount.Add(1)
 	}
 	e.assigned, e.committedRowCount = slices.Delete(e.assigned, 0, len(c.pieces)), c.request.RowCount
+	e.remainingQuota = extension.RemainingQuota
 	e.state.RecordCommit(wait.GetMonotonicTime())
 }
 
 // recordCommit frees the committed pieces and ends their parts. A refusal leaves both for the next extent.
 // The next sync waits for their successors for at most syncDuration, the time that one more sync and commit would take.
-func (w *extentWriter) recordCommit(c *extentCommit, results []catalogclient.PartResult, syncDuration time.Duration, err error) {
+func (w *extentWriter) recordCommit(c *extentCommit, extension *catalogclient.Extension, syncDuration time.Duration, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for index, part := range c.parts {
 		if part.isCommitting = false; err == nil {
-			w.endPartLocked(part, results[index].Part, results[index].Err)
+			w.endPartLocked(part, extension.Parts[index].Part, extension.Parts[index].Err)
 		} else if errors.Is(err, errcode.ErrOutcomeUnknown) {
 			w.endPartLocked(part, nil, err)
 		}

@@ -1,9 +1,11 @@
 package objectrules
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -44,25 +46,34 @@ func (t *Rules) ExtendUpload(request *catalog.ExtendUploadRequest) error {
 }
 
 func (t *Rules) extendRegistered(request *catalog.ExtendUploadRequest, id segment.ID, registered *schema.SegmentRecord) error {
-	_, upload, err := t.GetUploadOrStream(request.GetUpload())
+	bucket, upload, err := t.GetUploadOrStream(request.GetUpload())
 	if err != nil {
 		return err
 	}
 	if t.FindExtent(upload, id) == nil {
 		return errcode.New(errcode.Invalid, "extent %s is not of upload %x", id, upload.Upload.ID)
 	}
-	return t.applyExtension(request, upload, id, registered)
+	return t.applyExtension(request, bucket, upload, id, registered)
 }
 
 func (t *Rules) registerExtent(request *catalog.ExtendUploadRequest, id segment.ID) error {
 	reference, descriptor := request.GetUpload(), &request.Extent.Record.Descriptor
-	_, upload, err := t.GetUploadOrStream(reference)
+	bucket, upload, err := t.GetUploadOrStream(reference)
 	startsStream := request.StartsStream && errcode.GetCode(err) == errcode.UploadNotFound
 	switch {
 	case startsStream:
 		upload = &schema.UploadRecord{
 			Upload:   catalog.Upload{UploadReference: *reference, Writer: descriptor.Writer, CreatedAt: t.Counters.Time},
 			PartList: t.AllocateSequence(), Stream: &schema.StreamRecord{FirstExtent: id, FirstEpoch: descriptor.UploadEpoch},
+		}
+		if bucket, err = t.GetBucketRecord(reference.Bucket); err != nil {
+			return err
+		}
+		if t.HasFormat6() {
+			if err := checkUploadCount(bucket); err != nil {
+				return err
+			}
+			upload.Account = &schema.StreamAccount{FreeBytes: t.computeOverwriteCredit(reference, descriptor.Writer), WriterTimeout: request.WriterTimeout}
 		}
 	case err != nil:
 		return err
@@ -72,8 +83,12 @@ func (t *Rules) registerExtent(request *catalog.ExtendUploadRequest, id segment.
 		return errcode.New(errcode.Stale, "the ID of extent %s starts like another of its upload; write again", id)
 	}
 	upload.ExtentCount++
-	if err := t.applyExtension(request, upload, id, nil); err != nil {
+	if err := t.applyExtension(request, bucket, upload, id, nil); err != nil {
 		return err
+	}
+	if startsStream && upload.Account != nil {
+		bucket.StreamCount++
+		t.storeBucket(bucket)
 	}
 	if startsStream {
 		t.ScheduleTask(upload.Stream.ExpiresAt, &schema.Task{Upload: reference, PartList: upload.PartList})
@@ -81,8 +96,36 @@ func (t *Rules) registerExtent(request *catalog.ExtendUploadRequest, id segment.
 	return nil
 }
 
-// applyExtension changes nothing if it returns an error. registered is nil for a new extent.
-func (t *Rules) applyExtension(request *catalog.ExtendUploadRequest, upload *schema.UploadRecord, id segment.ID, registered *schema.SegmentRecord) error {
+// maxCreditedStreamCount is the number of streams of one key that get the credit for its overwrite. A writer's retry overlaps its earlier stream.
+const maxCreditedStreamCount = 4
+
+// computeOverwriteCredit returns the charge of lab for the version that a new stream will replace, so that a lab at its quota can still
+// overwrite and rewrite its files. The commit checks whether that version is freed.
+func (t *Rules) computeOverwriteCredit(stream *catalog.UploadReference, lab string) (creditBytes int64) {
+	current := t.FindObject(stream.Bucket, stream.Key)
+	if current == nil {
+		return 0
+	}
+	prefix := schema.MakeNamePrefix(schema.TableStream, stream.Bucket, stream.Key)
+	streamCount := 0
+	for range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		streamCount++
+		if streamCount == maxCreditedStreamCount {
+			return 0
+		}
+	}
+	for _, charge := range current.Charges {
+		if charge.Lab == lab {
+			creditBytes += charge.Bytes
+		}
+	}
+	return creditBytes
+}
+
+// applyExtension changes nothing if it returns an error, except for the quota of a registered extent. registered is nil for a new extent.
+func (t *Rules) applyExtension(
+	request *catalog.ExtendUploadRequest, bucket *schema.BucketRecord, upload *schema.UploadRecord, id segment.ID, registered *schema.SegmentRecord,
+) error {
 	written := request.Extent
 	lab := written.Record.Descriptor.Writer
 	if upload.Stream != nil && (len(request.Parts) > 0 || upload.Upload.Writer != lab) {
@@ -98,26 +141,71 @@ func (t *Rules) applyExtension(request *catalog.ExtendUploadRequest, upload *sch
 		written.Record.DataLength, e.addedBytes = request.RowCount*rowSize, addedRowCount*rowSize
 		e.grown = &schema.SegmentRecord{Record: written.Record, ShareLength: segment.GetRowOffset(request.RowCount)}
 	}
-	parts, outcomes := e.checkParts()
-	if err := e.checkExtensionQuota(parts); err != nil {
-		return err
-	}
-	if e.addedBytes > 0 {
-		if err := t.StoreWrittenSegment(&written, e.grown.ShareLength); err != nil {
-			return err
-		}
-		t.StoreRecord(schema.MakeExtentKey(upload.PartList, id), &schema.PartRecord{ID: id, Charge: schema.Charge{Lab: lab, Bytes: written.Record.DataLength}})
-	}
 	if upload.Stream != nil {
-		t.storeRenewedStream(upload)
-		return nil
+		return e.extendStream(bucket, &written, registered == nil)
+	}
+	parts, outcomes := e.checkParts()
+	quotaErr := e.checkExtensionQuota(parts)
+	if quotaErr != nil && (registered == nil || !t.HasFormat6()) {
+		return quotaErr
+	}
+	if err := e.storeRows(&written); err != nil {
+		return cmp.Or(quotaErr, err)
 	}
 	t.countPart(upload, &schema.PartRecord{Charge: schema.Charge{Lab: lab, Bytes: e.addedBytes}}, +1)
+	if quotaErr != nil {
+		// The servers keep the refused rows for as long as the extent, so they count like the rows of a replaced part.
+		t.StoreRecord(upload.MakeKey(), upload)
+		return quotaErr
+	}
 	for _, part := range parts {
 		e.storePart(part)
 	}
 	t.StoreRecord(upload.MakeKey(), upload)
 	t.Result.Time, t.Result.Parts = t.Counters.Time, outcomes
+	if usage := t.GetUsage(lab); usage.QuotaBytes > 0 && t.HasFormat6() {
+		t.Result.RemainingQuota = new(usage.QuotaBytes - usage.ObjectBytes - usage.UploadBytes)
+	}
+	return nil
+}
+
+// storeRows raises the committed length of the extent to that of written, unless it is as high already.
+func (e *extension) storeRows(written *catalog.WrittenSegment) error {
+	if e.addedBytes == 0 {
+		return nil
+	}
+	if err := e.StoreWrittenSegment(written, e.grown.ShareLength); err != nil {
+		return err
+	}
+	charge := schema.Charge{Lab: written.Record.Descriptor.Writer, Bytes: written.Record.DataLength}
+	e.StoreRecord(schema.MakeExtentKey(e.upload.PartList, e.id), &schema.PartRecord{ID: e.id, Charge: charge})
+	return nil
+}
+
+// extendStream charges the added rows until the stream ends. A refusal for the quota ends it, which also erases the refused rows.
+func (e *extension) extendStream(bucket *schema.BucketRecord, written *catalog.WrittenSegment, isNewExtent bool) error {
+	stream := e.upload
+	charge := schema.Charge{Lab: stream.Upload.Writer}
+	if account := stream.Account; account != nil {
+		if isNewExtent {
+			account.FreeBytes += e.addedBytes / e.request.RowCount
+		}
+		charge.Bytes = max(0, e.addedBytes-account.FreeBytes)
+		account.FreeBytes = max(0, account.FreeBytes-e.addedBytes)
+	}
+	if err := e.checkQuota(charge, nil); err != nil {
+		if !isNewExtent {
+			e.discardStream(bucket, stream)
+		}
+		return err
+	}
+	if err := e.storeRows(written); err != nil {
+		return err
+	}
+	if charge.Bytes > 0 {
+		e.countPart(stream, &schema.PartRecord{Charge: charge}, +1)
+	}
+	e.storeRenewedStream(stream)
 	return nil
 }
 
@@ -150,11 +238,8 @@ func (e *extension) checkParts() (records []*schema.PartRecord, outcomes []catal
 	return records, outcomes
 }
 
-// checkExtensionQuota accepts every stream, which is charged at its commit, like any other put.
+// checkExtensionQuota is for a multipart upload.
 func (e *extension) checkExtensionQuota(parts []*schema.PartRecord) error {
-	if e.upload.Stream != nil {
-		return nil
-	}
 	var released []schema.Charge
 	for _, part := range parts {
 		var previous schema.PartRecord
@@ -196,12 +281,29 @@ func (t *Rules) getStream(reference *catalog.UploadReference) (*schema.UploadRec
 }
 
 func (t *Rules) storeRenewedStream(stream *schema.UploadRecord) {
-	stream.Stream.ExpiresAt = t.Counters.Clock + t.Config.Timing.GetAbandonTimeout()
+	lifetime := t.Config.Timing.GetAbandonTimeout()
+	if stream.Account != nil {
+		lifetime = t.Config.Timing.GetStreamLifetime(stream.Account.WriterTimeout)
+	}
+	stream.Stream.ExpiresAt = t.Counters.Clock + lifetime
 	t.StoreRecord(stream.MakeKey(), stream)
 }
 
-// discardStream needs no retention, because nothing can read a stream before its commit.
-func (t *Rules) discardStream(stream *schema.UploadRecord) {
+// removeStream removes the record and the charges of a stream, and leaves its extents. It may store bucket.
+func (t *Rules) removeStream(bucket *schema.BucketRecord, stream *schema.UploadRecord) {
 	t.DeleteRecord(stream.MakeKey())
+	if stream.Account == nil {
+		return
+	}
+	for _, charge := range stream.Charges {
+		t.countUploadBytes(charge.Lab, -charge.Bytes)
+	}
+	bucket.StreamCount--
+	t.storeBucket(bucket)
+}
+
+// discardStream needs no retention, because only its writer reads a stream before its commit.
+func (t *Rules) discardStream(bucket *schema.BucketRecord, stream *schema.UploadRecord) {
+	t.removeStream(bucket, stream)
 	t.retireSegmentsAt(t.Counters.Clock, stream.Upload.Bucket, stream.Upload.Key, stream.Stream.FirstExtent, stream.PartList)
 }

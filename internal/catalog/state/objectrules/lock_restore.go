@@ -265,7 +265,7 @@ func (t *Rules) insertPartList(bucket *schema.BucketRecord, key string, sources 
 	}
 	if _, upload, err := t.GetUploadOrStream(queries.MakeUploadReference(key, &sources[0].Record)); err == nil {
 		if t.emptyPartList(upload, isSource); upload.Stream != nil {
-			t.DeleteRecord(upload.MakeKey())
+			t.removeStream(bucket, upload)
 		} else {
 			t.removeUpload(bucket, upload, 0)
 		}

@@ -15,8 +15,10 @@ import (
 func (t *Rules) CommitVersion(request *catalog.CommitRequest) error {
 	err := t.applyCommit(request)
 	if request.Manifest != nil && request.Original == nil && err != nil && !t.Result.IsProvisional && errcode.GetCode(err) != errcode.Stale {
-		if stream, findErr := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record)); findErr == nil {
-			t.discardStream(stream)
+		stream, streamErr := t.getStream(queries.MakeUploadReference(request.Key, &request.Head.Record))
+		bucket, bucketErr := t.GetBucketRecord(request.Head.Record.Descriptor.Bucket)
+		if streamErr == nil && bucketErr == nil {
+			t.discardStream(bucket, stream)
 		}
 	}
 	return err
@@ -55,6 +57,9 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
 		replacedCharges = slices.Concat(replacedCharges, previous.Charges)
 	}
+	if stream != nil {
+		replacedCharges = slices.Concat(replacedCharges, stream.Charges)
+	}
 	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
 		return err
 	}
@@ -65,7 +70,7 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 		return err
 	}
 	if stream != nil {
-		t.DeleteRecord(stream.MakeKey())
+		t.removeStream(bucket, stream)
 		t.storeSources(stream, object, request.Manifest)
 	} else if copied != nil {
 		t.storeCopy(bucket, copied, object)

@@ -22,8 +22,8 @@ func (t *Rules) CreateUpload(request *catalog.CreateUploadRequest) error {
 	if _, err := t.GetUpload(reference); err == nil || t.FindStream(reference) != nil {
 		return errcode.New(errcode.Exists, "upload %x of key %q already exists", reference.ID, reference.Key)
 	}
-	if bucket.UploadCount >= catalog.MaxUploadCount {
-		return errcode.New(errcode.Quota, "bucket %q has reached its limit of %d unfinished uploads; abort some", bucket.Name, catalog.MaxUploadCount)
+	if err := checkUploadCount(bucket); err != nil {
+		return err
 	}
 	if err := t.RegisterSegment(&request.Metadata); err != nil {
 		return err
@@ -37,6 +37,14 @@ func (t *Rules) CreateUpload(request *catalog.CreateUploadRequest) error {
 	expiry := min(t.Config.Timing.UploadExpiry, cmp.Or(bucket.UploadExpiry, t.Config.Timing.UploadExpiry))
 	t.ScheduleTask(t.Counters.Clock+expiry, &schema.Task{Upload: reference, PartList: upload.PartList})
 	t.AppendAudit(catalog.AuditCreateUpload, reference.Bucket, reference.Key, hex.EncodeToString(reference.ID[:]))
+	return nil
+}
+
+// checkUploadCount precedes the start of a multipart upload or a stream.
+func checkUploadCount(bucket *schema.BucketRecord) error {
+	if bucket.UploadCount+bucket.StreamCount >= catalog.MaxUploadCount {
+		return errcode.New(errcode.Quota, "bucket %q has reached its limit of %d unfinished uploads; abort some", bucket.Name, catalog.MaxUploadCount)
+	}
 	return nil
 }
 
@@ -199,7 +207,7 @@ func (t *Rules) ExpireUpload(reference *catalog.UploadReference, partList uint64
 
 func (t *Rules) discardUpload(bucket *schema.BucketRecord, upload *schema.UploadRecord) {
 	if upload.Stream != nil {
-		t.discardStream(upload)
+		t.discardStream(bucket, upload)
 		return
 	}
 	t.removeUpload(bucket, upload, upload.PartList)

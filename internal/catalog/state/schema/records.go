@@ -80,6 +80,8 @@ type BucketRecord struct {
 
 	catalog.Bucket
 	UploadCount int64 `cbor:"16,keyasint"`
+	// StreamCount counts the streams that have an Account.
+	StreamCount int64 `cbor:"130,keyasint,omitempty"`
 	// ExpiryTask is the ID of the one ExpiryTask that applies VersionExpiry.
 	ExpiryTask uint64 `cbor:"17,keyasint,omitempty"`
 	// LastPurgeRetainedUntil is the catalog time at which the retention would have ended for the last purged key.
@@ -134,8 +136,10 @@ type UploadRecord struct {
 	Charges  []Charge
 	// ExtentCount counts the extents in PartList.
 	ExtentCount int `cbor:",omitempty"`
-	// Stream is set in TableStream. Such an upload has no metadata segment, no parts and no charges.
+	// Stream is set in TableStream. Such an upload has no metadata segment and no parts.
 	Stream *StreamRecord `cbor:",omitempty"`
+	// Account is set for a stream that has started in format 6. Any other stream has no charges.
+	Account *StreamAccount `cbor:"130,keyasint,omitempty"`
 }
 
 // Task is an entry of the queue. It expires an upload or a bucket's kept versions, or ends a retention.
