@@ -21,6 +21,7 @@ import (
 const (
 	bucket          = clustertest.Bucket
 	writeOnceBucket = "write-once"
+	writeOnlyGrants = bucket + ":write," + writeOnceBucket + ":write"
 	// With smallMemoryLimit, an input of largeSize bytes has several pieces, and so is a stream.
 	smallMemoryLimit = 4 << 20
 	largeSize        = 2 << 20
@@ -34,11 +35,14 @@ type fixture struct {
 	t *testing.T
 	// reader has every grant.
 	reader *coset.Client
+	// sharedClients holds the clients of the small writes, by their grants.
+	sharedClients map[string]*coset.Client
 }
 
 func runWithFixture(t *testing.T, options clustertest.Options, test func(*fixture)) {
 	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
 		f := &fixture{Cluster: cluster, t: t, reader: clienttest.Open(t, cluster, coset.Options{Timeout: time.Minute})}
+		f.sharedClients = map[string]*coset.Client{}
 		require.NoError(t, f.reader.CreateBucket(t.Context(), writeOnceBucket, coset.BucketOptions{WriteOnce: true}))
 		f.setRepairPaused(true)
 		test(f)

@@ -167,15 +167,21 @@ func selectWriteKinds(names ...string) (kinds []writeKind) {
 }
 
 func (f *fixture) newWrite(kind writeKind) *write {
-	w := &write{fixture: f, client: f.openClient(kind.grants), bucket: bucket, key: kind.name}
+	w := &write{fixture: f, bucket: bucket, key: kind.name}
 	if kind.isWriteOnce {
 		w.bucket = writeOnceBucket
 	}
-	if kind.prepare != nil {
-		w.data = clienttest.GenerateData(w.key, 2*smallSize)
-	} else {
+	if kind.prepare == nil {
+		// A paused stream holds a part of its client's memory.
+		w.client = f.openClient(kind.grants)
 		w.data = clienttest.GenerateData(w.key, largeSize)
+		return w
 	}
+	if f.sharedClients[kind.grants] == nil {
+		f.sharedClients[kind.grants] = f.openClient(kind.grants)
+	}
+	w.client = f.sharedClients[kind.grants]
+	w.data = clienttest.GenerateData(w.key, 2*smallSize)
 	return w
 }
 

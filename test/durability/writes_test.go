@@ -44,17 +44,17 @@ type writeKind struct {
 
 var writeKinds = []writeKind{
 	{name: "stream", canStoreAgain: true, run: putStream},
-	{name: "write-only-stream", grants: bucket + ":write", run: putStream},
-	{name: "write-only-file", grants: bucket + ":write", canStoreAgain: true, run: putFile},
+	{name: "write-only-stream", grants: writeOnlyGrants, run: putStream},
+	{name: "write-only-file", grants: writeOnlyGrants, canStoreAgain: true, run: putFile},
 	{name: "parts", run: putParts},
 	{name: "copy", canStoreAgain: true, prepare: prepareCopy(coset.CopyOptions{})},
 	{name: "replacing-move", canStoreAgain: true, prepare: prepareCopy(coset.CopyOptions{Move: true})},
 	{name: "rewrite", prepare: prepareRewrite},
 	{name: "repeated-completion", prepare: prepareRepeatedCompletion},
 	{name: "repeated-put", isWriteOnce: true, prepare: prepareRepeatedPut},
-	{name: "write-only-repeated-put", grants: writeOnceBucket + ":write", isWriteOnce: true, prepare: prepareRepeatedPut},
+	{name: "write-only-repeated-put", grants: writeOnlyGrants, isWriteOnce: true, prepare: prepareRepeatedPut},
 	{name: "unchanged-sync", prepare: prepareSync},
-	{name: "write-only-unchanged-sync", grants: bucket + ":write", prepare: prepareSync},
+	{name: "write-only-unchanged-sync", grants: writeOnlyGrants, prepare: prepareSync},
 }
 
 // pausingReader calls pause once, when three quarters of its bytes have been read.
