@@ -66,7 +66,7 @@ func (g *Gateway) findTakenKey(r *request) (isWriteOnce bool, existing *coset.Ob
 		return false, nil, err
 	}
 	info, err := g.client.Stat(r.Context(), r.bucket, r.key)
-	if errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPermission) {
+	if errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPermission) || !info.Lock.IsUsable() {
 		return true, nil, nil
 	}
 	return true, &info, err
@@ -91,8 +91,8 @@ func (g *Gateway) findRepeatedWrite(r *request, digest *contentDigest, metadata 
 		return coset.ObjectInfo{}, err
 	}
 	defer object.Close()
-	if err := r.checkNotWithdrawn(object.GetInfo()); err != nil {
-		return coset.ObjectInfo{}, err
+	if !object.GetInfo().Lock.IsUsable() {
+		return coset.ObjectInfo{}, errWriteOnce
 	}
 	storedMetadata, err := object.ReadMetadata(r.Context())
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -60,7 +61,7 @@ func (t *Rules) getStoredVersionState(object *schema.ObjectRecord, index int) ca
 	switch {
 	case object == nil:
 		return catalog.SourcesAbsent
-	case object.Lock.IsWithdrawn:
+	case !object.Lock.Permits(objectlock.UseInComparison, false):
 		return catalog.SourcesWithdrawn
 	default:
 		return t.Request.GetSourceState(index)
