@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -156,9 +157,14 @@ func TestRefusedExtensionKeepsAcknowledgedParts(t *testing.T) {
 			part := extent.appendPart(1, 100)
 			h.requireCode(errcode.OK, extent.makeExtension(part))
 			h.requireCode(errcode.OK, catalog.Mutation{Abandon: &catalog.AbandonRequest{Descriptors: []segment.Descriptor{extent.Extent.Record.Descriptor}}})
-			h.requireCode(causeRefusal(h, extent), extent.makeExtension(extent.appendPart(2, 100)))
+			code := causeRefusal(h, extent)
+			h.requireCode(code, extent.makeExtension(extent.appendPart(2, 100)))
+			expectedRowCount := int64(1)
+			if code == errcode.Quota {
+				expectedRowCount++ // The refused row is charged.
+			}
 			require.Equal(t, catalog.ShareLive, h.getExtentStatement(extent).State)
-			require.Equal(t, segment.GetRowOffset(1), h.RequireSegment(extent.id).ShareLength)
+			require.Equal(t, segment.GetRowOffset(expectedRowCount), h.RequireSegment(extent.id).ShareLength)
 			require.EqualValues(t, 100, h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &part})).Version.Size)
 		})
 	}
@@ -297,7 +303,9 @@ func TestStreamCommitChecksItsSources(t *testing.T) {
 		errcode.Precondition:   func(request *catalog.CommitRequest) { request.Condition.IfNoneMatch = true },
 	} {
 		extent := h.newStream("key", 5)
+		h.setLabQuota(0) // The extension would be refused before the commit.
 		h.requireCode(errcode.OK, extent.makeExtension())
+		h.setLabQuota(3*extentRowSize - 5)
 		mutation := h.makeStreamCommit(1, extent)
 		change(mutation.Commit)
 		h.requireCode(expected, mutation)
@@ -361,10 +369,10 @@ func TestRefusedRowsOfARegisteredExtentAreCharged(t *testing.T) {
 	small := extent.appendPart(1, 4)
 	result := h.requireCode(errcode.OK, extent.makeExtension(small))
 	require.EqualValues(t, 1_000_000-4, *result.RemainingQuota)
-	h.requireCode(errcode.Quota, extent.makeExtension(extent.appendPart(2, 40_000_000)))
-	require.Greater(t, h.GetUsage("lab").UploadBytes, int64(40_000_000))
+	h.requireCode(errcode.Quota, extent.makeExtension(extent.appendPart(2, 4_000_000)))
+	require.Greater(t, h.GetUsage("lab").UploadBytes, int64(4_000_000))
 	h.requireCode(errcode.OK, h.makeCompletion(upload, catalog.Part{Appended: &small}))
-	require.Greater(t, h.GetUsage("lab").ObjectBytes, int64(40_000_000))
+	require.Greater(t, h.GetUsage("lab").ObjectBytes, int64(4_000_000))
 	require.Zero(t, h.GetUsage("lab").UploadBytes)
 }
 
@@ -397,6 +405,7 @@ func TestStreamsCountForTheLimitOnUploads(t *testing.T) {
 	require.NoError(t, err)
 	bucket.UploadCount = catalog.MaxUploadCount - 1
 	h.setRecord(schema.MakeNameKey(schema.TableBucket, testBucket), bucket)
+	h.machine.applied.CachedCounters = queries.CounterCache{}
 	first := h.newStream("first", 1)
 	h.requireCode(errcode.OK, first.makeExtension())
 	h.requireCode(errcode.Quota, h.newStream("second", 1).makeExtension())

@@ -23,6 +23,11 @@ func (t *Rules) SetQuota(request *catalog.QuotaRequest) {
 // checkQuota refuses a write that adds one charge and releases others, if the lab's consumption would
 // grow beyond its quota.
 func (t *Rules) checkQuota(added schema.Charge, released []schema.Charge) error {
+	return t.checkQuotaExcluding(0, added, released)
+}
+
+// checkQuotaExcluding is checkQuota for a write that is already charged streamBytes, which added replaces.
+func (t *Rules) checkQuotaExcluding(streamBytes int64, added schema.Charge, released []schema.Charge) error {
 	growth := added.Bytes
 	for _, other := range released {
 		if other.Lab == added.Lab {
@@ -30,7 +35,7 @@ func (t *Rules) checkQuota(added schema.Charge, released []schema.Charge) error 
 		}
 	}
 	usage := t.GetUsage(added.Lab)
-	if usedBytes := usage.ObjectBytes + usage.UploadBytes; usage.QuotaBytes > 0 && growth > 0 && usedBytes+growth > usage.QuotaBytes {
+	if usedBytes := usage.ObjectBytes + usage.UploadBytes - streamBytes; usage.QuotaBytes > 0 && growth > 0 && usedBytes+growth > usage.QuotaBytes {
 		return errcode.New(errcode.Quota, "lab %q uses %d of its quota of %d bytes, and the write needs %d more; delete files, abort uploads or ask for a larger quota",
 			added.Lab, usedBytes, usage.QuotaBytes, growth)
 	}
