@@ -54,8 +54,8 @@ type Share struct {
 	store.Info
 	// LacksKey means that the rows are stored, but not the generation's key block.
 	LacksKey bool
-	// HasOtherDecision means that Stat has described another generation than the requested one.
-	HasOtherDecision bool
+	// OtherDecision is zero unless Stat has described its generation in place of the requested one.
+	OtherDecision segment.Decision
 }
 
 func (s Store) describeShare(id segment.ID, stored *store.Info, state *keytable.State, generation segment.Generation) Share {
@@ -76,7 +76,9 @@ func (s Store) Stat(id segment.ID, decision segment.Decision) Share {
 	defer state.Clear()
 	state.RaiseDecision(decision)
 	share := s.describeShare(id, &stored, &state, state.Decision.Generation)
-	share.HasOtherDecision = state.Decision.Generation != decision.Generation
+	if state.Decision.Generation != decision.Generation {
+		share.OtherDecision = state.Decision
+	}
 	return share
 }
 

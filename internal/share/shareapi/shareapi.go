@@ -119,8 +119,9 @@ type ShareDetails struct {
 	IsOpen bool
 	// Position orders the shares of one server as they lie on its disk.
 	Position uint64
-	// LacksKey and HasOtherDecision are not encoded; see ProbeResponse.
-	LacksKey, HasOtherDecision bool `cbor:"-"`
+	// LacksKey and OtherDecision are not encoded; see ProbeResponse.
+	LacksKey      bool             `cbor:"-"`
+	OtherDecision segment.Decision `cbor:"-"`
 }
 
 // ProbeResponse is what the server holds at the time of the request.
@@ -134,6 +135,8 @@ type ProbeResponse struct {
 	LacksKey []byte `cbor:",omitempty"`
 	// HasOtherDecision means that some share is described in another generation than the request's, because of a higher decision.
 	HasOtherDecision bool `cbor:",omitempty"`
+	// OtherDecisions has that decision for each such share. A server of release 0.5.0 omits it.
+	OtherDecisions segment.DecisionList `cbor:",omitzero"`
 	// Details is empty, or has an element for each segment.
 	Details []ShareDetails `cbor:",omitempty"`
 }
@@ -143,7 +146,8 @@ func NewProbeResponse(request *ProbeRequest, disk topology.DiskID, getDetails fu
 	response := &ProbeResponse{Disk: disk, Stored: make([]byte, (len(request.Segments)+7)/8)}
 	for index, id := range request.Segments {
 		details := getDetails(id, request.Decisions.Get(index))
-		response.HasOtherDecision = response.HasOtherDecision || details.HasOtherDecision
+		response.HasOtherDecision = response.HasOtherDecision || details.OtherDecision != segment.Decision{}
+		response.OtherDecisions.Add(index, details.OtherDecision)
 		switch length := cmp.Or(request.GetLength(index), details.Length); {
 		case details.Length == 0 || details.Length < length:
 		case details.LacksKey:

@@ -61,7 +61,7 @@ func GetShareDetails(shares *store.Store, id segment.ID, decision segment.Decisi
 	share := generation.NewStore(shares).Stat(id, decision)
 	return shareapi.ShareDetails{
 		Length: share.Length, VerifiedLength: share.VerifiedLength, IsOpen: share.IsOpen, Position: share.Generation,
-		LacksKey: share.LacksKey, HasOtherDecision: share.HasOtherDecision,
+		LacksKey: share.LacksKey, OtherDecision: share.OtherDecision,
 	}
 }
 

@@ -88,3 +88,35 @@ func TestVerifiedShareIsNeverReplaced(t *testing.T) {
 		}
 	}
 }
+
+// The share is lost and rebuilt as verified while the ranges of its replacement arrive.
+func TestStagedReplacementDoesNotReplaceARebuiltShare(t *testing.T) {
+	store, right := openStore(t, vfs.NewMem()), newShare(1, int(largeLength))
+	wrong := right.scramble()
+	right.requireRepaired(t, store, Unverified)
+	_, err := store.WriteRepaired(wrong.descriptor, 0, wrong.data[:segment.KeyBlockSize], largeLength, Replacement)
+	require.NoError(t, err)
+	store.DropCorrupt(right.id, errcode.ErrCorrupt)
+	right.requireRepaired(t, store, Verified)
+	_, _ = store.WriteRepaired(wrong.descriptor, segment.KeyBlockSize, wrong.data[segment.KeyBlockSize:], largeLength, Replacement)
+	right.requireReadable(t, store)
+}
+
+func TestVerifiedRowFileIsNeverReplaced(t *testing.T) {
+	store, right := openStore(t, vfs.NewMem()), newShare(1, int(largeLength))
+	rowHash := segment.RunHash{1}
+	key := PartialKey{ID: right.id, Attempt: rowHash}
+	for index, data := range [][]byte{right.data, right.scramble().data} {
+		isComplete, err := store.WritePartialRows(t.Context(), 0, key, &RepairedRange{
+			Descriptor: right.descriptor, ShareLength: largeLength, Mode: []RepairMode{Verified, Replacement}[index], RowHash: rowHash, Data: data,
+		})
+		require.NoError(t, err)
+		require.True(t, isComplete)
+		require.NoError(t, store.CommitRowFiles([]PartialKey{key}, rowHash))
+	}
+	files := store.GetRowFiles().ListFiles(right.id)
+	require.Len(t, files, 1)
+	actual := make([]byte, largeLength)
+	require.NoError(t, store.ReadRowFile(&files[0], &right.descriptor, ReadRange{Destination: actual}))
+	require.Equal(t, right.data, actual)
+}

@@ -189,7 +189,7 @@ func (s *Store) DiscardPartialRows(minIdleTime time.Duration, isSelected func(Pa
 	}
 }
 
-// CommitRowFiles makes the complete files of keys durable as rows with rowHash. It skips dead segments.
+// CommitRowFiles makes the complete files of keys durable as rows with rowHash. It skips dead segments, and those that have such rows verified.
 func (s *Store) CommitRowFiles(keys []PartialKey, rowHash segment.RunHash) (err error) {
 	keys = slices.DeleteFunc(slices.Clone(keys), func(key PartialKey) bool { return s.IsDead(key.ID) })
 	defer s.DiscardPartialRows(0, func(key PartialKey) bool { return slices.Contains(keys, key) })
@@ -203,7 +203,10 @@ func (s *Store) CommitRowFiles(keys []PartialKey, rowHash segment.RunHash) (err 
 	defer s.maintenanceMutex.Unlock()
 	var renamed []rowfile.File
 	for _, file := range files {
-		if err == nil && !s.IsDead(file.ID) {
+		// A replacement may have started before the stored file was verified, or lost and rebuilt.
+		stored := s.rowFiles.FindFile(file.ID, rowHash)
+		isVerified := stored != nil && stored.UnverifiedSince == 0 && stored.Length >= file.Length
+		if err == nil && !s.IsDead(file.ID) && !isVerified {
 			renamed, err = append(renamed, file), s.fs.Rename(s.getPath(rowfile.PartialNameFormat, file.Number), s.getFilePath(fileKey{name: file.GetName()}))
 		}
 	}

@@ -2,7 +2,9 @@
 package survey
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -16,7 +18,7 @@ import (
 
 // Result holds the answers to one probe.
 type Result struct {
-	// Holders holds, for each probed segment, the share indexes whose servers store it.
+	// Holders holds, for each probed segment, the share indexes whose servers store one generation of it.
 	Holders []mrlrc.ShareSet
 	// Unverified holds, for each probed segment, the Holders whose shares no codeword check has verified since their repair.
 	Unverified []mrlrc.ShareSet
@@ -26,11 +28,15 @@ type Result struct {
 	Disks []topology.DiskID
 	// Failures holds the error of each probed server that did not answer.
 	Failures map[topology.ServerID]error
-	// HasOtherDecision is that of any response. The Holders of a segment may then be of several generations.
+	// HasOtherDecision is that of any response. The Holders of a segment may then be of another generation than the request's.
 	HasOtherDecision bool
 
 	// responses is indexed by share index.
 	responses []shareapi.ProbeResponse
+	// generations has the answers for each position on which some server has a higher decision.
+	generations map[int][]*generationAnswer
+	// repetitions has the result that describes each position whose Holders come from a second probe.
+	repetitions map[int]*Result
 }
 
 // NewRequest returns a probe for entries of placement. The share of an extent counts as stored from the length of its entry.
@@ -62,14 +68,40 @@ func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segme
 
 // ProbeServers sends request to servers, and waits at most timeout for their answers. Of servers with one share index, only Holders
 // describes all.
+//
+// Shares of different generations do not add up. If only some servers have a higher decision on a segment, ProbeServers asks again
+// for that generation, which the others may hold too, and returns the generation with the higher rank.
 func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
+	result := probeOnce(ctx, client, config, servers, request, timeout)
+	repeatedRequest, isNeeded := result.selectGenerations(request)
+	if !isNeeded {
+		return result
+	}
+	answeredServers := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return result.Failures[server] != nil })
+	repetition := probeOnce(ctx, client, config, answeredServers, repeatedRequest, timeout)
+	repetition.selectGenerations(repeatedRequest)
+	result.repetitions = map[int]*Result{}
+	for position := range result.generations {
+		if config.Shape.GetRank(repetition.Holders[position]) >= config.Shape.GetRank(result.Holders[position]) {
+			result.Holders[position] = repetition.Holders[position]
+			result.Unverified[position] = repetition.Unverified[position]
+			result.repetitions[position] = repetition
+		}
+	}
+	return result
+}
+
+// probeOnce leaves the holders with a higher decision in generations, and out of Holders.
+func probeOnce(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
+	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
 	result := &Result{
-		Holders:    make([]mrlrc.ShareSet, len(request.Segments)),
-		Unverified: make([]mrlrc.ShareSet, len(request.Segments)),
-		Disks:      make([]topology.DiskID, config.CountShares()),
-		responses:  make([]shareapi.ProbeResponse, config.CountShares()),
-		Failures:   map[topology.ServerID]error{},
+		generations: map[int][]*generationAnswer{},
+		Holders:     make([]mrlrc.ShareSet, len(request.Segments)),
+		Unverified:  make([]mrlrc.ShareSet, len(request.Segments)),
+		Disks:       make([]topology.DiskID, config.CountShares()),
+		responses:   make([]shareapi.ProbeResponse, config.CountShares()),
+		Failures:    map[topology.ServerID]error{},
 	}
 	message := shareapi.Probe.NewMessage(request, nil)
 	done := make(chan *transport.Call, len(servers))
@@ -104,25 +136,35 @@ func (r *Result) addAnswer(config *topology.Config, call *transport.Call) error 
 	r.HasOtherDecision = r.HasOtherDecision || response.HasOtherDecision
 	r.Disks[index], r.responses[index] = response.Disk, *response
 	for position := range r.Holders {
+		holders, unverified := &r.Holders[position], &r.Unverified[position]
+		if decision := response.OtherDecisions.Get(position); decision != (segment.Decision{}) {
+			other := r.findOrAddAnswer(position, decision)
+			holders, unverified = &other.holders, &other.unverified
+		}
 		if response.IsStored(position) {
-			r.Holders[position].Add(index)
+			holders.Add(index)
 			if response.IsUnverified(position) {
-				r.Unverified[position].Add(index)
+				unverified.Add(index)
 			}
 		}
 	}
 	return nil
 }
 
+// getResponse returns the answer of the server of index that describes the segment at position.
+func (r *Result) getResponse(index, position int) *shareapi.ProbeResponse {
+	return &cmp.Or(r.repetitions[position], r).responses[index]
+}
+
 // GetDetails returns what the server of index has answered about the segment at position, if the request had IncludesDetails.
 func (r *Result) GetDetails(index, position int) shareapi.ShareDetails {
-	return r.responses[index].GetDetails(position)
+	return r.getResponse(index, position).GetDetails(position)
 }
 
 // HaveOnlyRows reports whether all of indexes lack nothing but the key block of the segment at position.
 func (r *Result) HaveOnlyRows(indexes mrlrc.ShareSet, position int) bool {
 	for index := range indexes.All() {
-		if !r.responses[index].HasOnlyRows(position) {
+		if !r.getResponse(index, position).HasOnlyRows(position) {
 			return false
 		}
 	}
