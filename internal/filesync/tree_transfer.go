@@ -68,6 +68,15 @@ func (t *TreeTransfer) StartFile(size int64, transfer func(context.Context) erro
 	return nil
 }
 
+// waitUntilIdle waits for the running transfers. It returns an error once the command has stopped.
+func (t *TreeTransfer) waitUntilIdle() error {
+	if err := t.slots.Acquire(t.Ctx, slotCount); err != nil {
+		return err
+	}
+	t.slots.Release(slotCount)
+	return nil
+}
+
 func (t *TreeTransfer) recordResult(err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"path"
 	"strings"
@@ -79,16 +78,16 @@ func (c *copier) startTree(transfer *filesync.TreeTransfer, source, destination 
 	if source.Bucket == destination.Bucket && (strings.HasPrefix(from, to) || strings.HasPrefix(to, from)) {
 		return errcode.New(errcode.Invalid, "one of %s and %s contains the other; use a third name in between", source, destination)
 	}
+	tracker, err := filesync.NewRenameTracker(c.client, transfer, source.Bucket, from, func(ctx context.Context, object coset.ObjectInfo) error {
+		return c.copyObject(ctx, objectpath.Path{Bucket: source.Bucket, Key: object.Key}, objectpath.Path{Bucket: destination.Bucket, Key: to + object.Key[len(from):]})
+	})
+	if err != nil {
+		return err
+	}
 	isFound := source.Key == ""
 	for object, err := range c.client.ListAll(transfer.Ctx, source.Bucket, from) {
 		if isFound = true; err == nil {
-			err = transfer.StartFile(object.Size, func(ctx context.Context) error {
-				err := c.copyObject(ctx, objectpath.Path{Bucket: source.Bucket, Key: object.Key}, objectpath.Path{Bucket: destination.Bucket, Key: to + object.Key[len(from):]})
-				if errors.Is(err, coset.ErrNotFound) {
-					return nil // It was deleted since the listing.
-				}
-				return err
-			})
+			err = tracker.StartVisit(object)
 		}
 		if err != nil {
 			return err
@@ -96,6 +95,9 @@ func (c *copier) startTree(transfer *filesync.TreeTransfer, source, destination 
 	}
 	if !isFound {
 		return errcode.New(errcode.NotFound, "no key is under %s", source)
+	}
+	if err := tracker.VisitRenamedFiles(); err != nil {
+		return err
 	}
 	return transfer.ReportOmittedKey(c.client, source)
 }

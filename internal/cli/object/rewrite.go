@@ -88,9 +88,9 @@ func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo)
 		r.journal.addVersion(rewritten.Version)
 	}
 	if r.isRecursive && (errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPrecondition)) {
-		// A version that was destroyed since the listing has no shares left to replace.
+		// The version was destroyed or renamed since the listing.
 		if _, statErr := r.client.StatVersion(ctx, version.Bucket, version.Key, version.Version); errors.Is(statErr, coset.ErrNotFound) {
-			return nil
+			return statErr
 		}
 	}
 	if err != nil {
@@ -101,6 +101,13 @@ func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo)
 
 // startVersions starts a key's rewrites only after its last version is listed, because they change the IDs at which pages continue.
 func (r *rewriter) startVersions(transfer *filesync.TreeTransfer, path objectpath.Path) error {
+	var tracker *filesync.RenameTracker
+	if r.isRecursive {
+		var err error
+		if tracker, err = filesync.NewRenameTracker(r.client, transfer, path.Bucket, path.GetDirectoryPrefix(), r.rewriteVersion); err != nil {
+			return err
+		}
+	}
 	// This listing spares a lookup of each current version.
 	isReduced := map[coset.VersionID]bool{}
 	if r.options.ReducedOnly {
@@ -114,14 +121,13 @@ func (r *rewriter) startVersions(transfer *filesync.TreeTransfer, path objectpat
 	for history, err := range listHistories(transfer.Ctx, r.client, path, r.isRecursive) {
 		for _, version := range history {
 			isFound = isFound || !version.DeleteMarker
-			rewrite := func(ctx context.Context) error { return r.rewriteVersion(ctx, version.ObjectInfo) }
 			switch {
 			case err != nil || version.DeleteMarker || version.Alias || version.Latest && r.options.ReducedOnly && !isReduced[version.Version]:
 			case r.journal.hasVersion(version.Version):
 			case r.isRecursive:
-				err = transfer.StartFile(version.Size, rewrite)
+				err = tracker.StartVisit(version.ObjectInfo)
 			default:
-				err = rewrite(transfer.Ctx)
+				err = r.rewriteVersion(transfer.Ctx, version.ObjectInfo)
 			}
 		}
 		if err != nil {
@@ -130,6 +136,9 @@ func (r *rewriter) startVersions(transfer *filesync.TreeTransfer, path objectpat
 	}
 	if !isFound {
 		return errcode.New(errcode.NotFound, "%s has no version to rewrite", path)
+	}
+	if r.isRecursive {
+		return tracker.VisitRenamedFiles()
 	}
 	return nil
 }
