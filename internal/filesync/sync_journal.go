@@ -90,7 +90,7 @@ func (s *Syncer) compareWithJournal(ctx context.Context, upload *fileUpload, buc
 	file, entry := upload.file, upload.journal
 	info, err := s.Client.Stat(ctx, bucket.Name, upload.target.Key)
 	switch {
-	case errors.Is(err, coset.ErrNotFound):
+	case errors.Is(err, coset.ErrNotFound) || !info.Lock.IsUsable():
 		return s.selectNewKey(ctx, upload)
 	case errors.Is(err, coset.ErrPermission):
 		return actionCopy, fmt.Errorf("without the read or list grant, sync needs the write grant and compares only this lab's own uploads: %w", err)

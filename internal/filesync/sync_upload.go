@@ -175,6 +175,9 @@ func (s *Syncer) compareStoredObject(ctx context.Context, upload *fileUpload, bu
 		return actionCopy, err
 	}
 	defer object.Close()
+	if !object.GetInfo().Lock.IsUsable() {
+		return s.selectNewKey(ctx, upload) // An administrator can read a withdrawn version.
+	}
 	upload.conditions = coset.Conditions{IfMatch: object.GetInfo().Version, IfNotPurged: true, IgnoresPurgesUntil: s.IgnoresPurgesUntil}
 	pair := filePair{file: file, object: object, sourceTime: file.Info.ModTime()}
 	if pair.metadata, err = object.ReadMetadata(ctx); err != nil {
