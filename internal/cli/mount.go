@@ -28,7 +28,7 @@ file until it is written again, and exits with an error. The cause of each failu
 
 Writes since the last fsync are discarded if the job is killed: if a signal other than SIGPIPE ends the
 process that opened the file, or a command that wrote last and is no worker of that process. An exit code
-of 128 plus the signal counts too. The mount sees no kill outside its PID namespace.
+of 128 plus the signal counts too. The mount sees no kill of a process that /proc hides.
 
 A file above 8 MiB, or one that is stored already, is written in sequence. While a large file is being
 written, it cannot be renamed, and fails if another client's append comes first. An append uploads the

@@ -38,6 +38,7 @@ var (
 	errWriteOnce = refusal{syscall.EPERM, "the key exists and the bucket is write-once; use another name"}
 	errLongName  = refusal{syscall.ENAMETOOLONG, fmt.Sprintf("a name has at most %d bytes, and a key %d", unix.NAME_MAX, coset.MaxKeyLength)}
 	errRemoved   = refusal{syscall.ESTALE, "another client has removed the directory"}
+	errReopened  = refusal{syscall.ESTALE, "the descriptor's file has changed, or is open in another mode; open it by its name"}
 	errExists    = refusal{syscall.EEXIST, "the key exists"}
 	errNotEmpty  = refusal{syscall.ENOTEMPTY, "the directory has a key, a file that is being written, or contents under its own key"}
 )

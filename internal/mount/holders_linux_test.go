@@ -38,6 +38,7 @@ func testKilledJobStoresNothing(f fixture) {
 		"ancestor":   `{ sh -c '/bin/echo one; kill -KILL $$' || true; } >ancestor`,
 		"background": `{ (read -r <"$gate"; echo one; kill -KILL $BASHPID) & } >background; echo >"$gate"; wait`,
 		"dash":       `sh -c 'sh -c "echo one; kill -TERM \$\$" >dash; exit $?' || true`,
+		"silent":     `sh -c 'sh -c "kill -KILL \$\$" >silent; exit $?' || true`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,

@@ -5,6 +5,7 @@ import (
 	"hash/fnv"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,7 +25,7 @@ const (
 )
 
 // errRetry is the result of an open that has arrived at the wrong inode. The kernel gets ESTALE, and repeats the lookup and the open.
-var errRetry = errors.New("the open needs another inode")
+var errRetry = refusal{syscall.ESTALE, "the file was replaced during the open"}
 
 // inode is what the kernel knows by a node ID: a directory, one version of a file, or the inode of a file's writers.
 // The kernel keeps one size and one page cache for each. The mutex of fileSystem guards all fields that change.

@@ -36,8 +36,17 @@ func getHandle[Handle any](s *fileSystem, id uint64) Handle {
 
 func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	node := s.getInode(in.NodeId)
-	handle, err := s.openFile(node, in.Pid, in.Flags)
-	if errors.Is(err, errRetry) {
+	s.mutex.Lock()
+	reserved := s.reservations[in.Pid]
+	isReopened := reserved != nil && !reserved.isLookedUp && in.Pid != 0
+	s.mutex.Unlock()
+	var handle fileHandle
+	err := error(errReopened)
+	if !isReopened {
+		handle, err = s.openFile(node, in.Pid, in.Flags, reserved != nil)
+	}
+	// The kernel does not repeat a repetition.
+	if errors.Is(err, errRetry) && (reserved == nil || in.Pid == 0) {
 		return fuse.Status(syscall.ESTALE)
 	}
 	s.mutex.Lock()
@@ -50,16 +59,9 @@ func (s *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut)
 	return fuse.OK
 }
 
-func (s *fileSystem) openFile(node *inode, threadID, flags uint32) (fileHandle, error) {
-	s.mutex.Lock()
-	reserved := s.reservations[threadID]
-	isReopened := reserved != nil && !reserved.isLookedUp && threadID != 0
-	s.mutex.Unlock()
-	if isReopened {
-		return nil, refusal{syscall.ESTALE, "the descriptor's file has changed, or is open in another mode; open it by its name"}
-	}
+func (s *fileSystem) openFile(node *inode, threadID, flags uint32, isRetry bool) (fileHandle, error) {
 	if flags&syscall.O_ACCMODE != syscall.O_RDONLY {
-		return s.openWriter(node, threadID, flags, reserved != nil)
+		return s.openWriter(node, threadID, flags, isRetry)
 	}
 	opened, err := s.openReader(node, threadID)
 	if err != nil {

@@ -80,10 +80,16 @@ func (s *fileSystem) claimInode(f *file, node *inode, threadID uint32) bool {
 			f.versionInode = nil
 		}
 	}
-	if f.writerInode != node {
-		s.reserveInode(threadID, &reservation{inode: f.getWriterInode()})
+	if f.writerInode == node {
+		return true
 	}
-	return f.writerInode == node
+	reserved := f.getWriterInode()
+	if len(f.writers) == 0 {
+		// With a size of 0, sendfile would report the end of the file instead of the refusal to read.
+		reserved.info = node.info
+	}
+	s.reserveInode(threadID, &reservation{inode: reserved})
+	return false
 }
 
 // getWriterInode requires that the caller holds the mutex of fileSystem, and adds a reference to the result.

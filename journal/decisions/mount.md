@@ -65,7 +65,7 @@ A process counts as killed if a signal other than SIGPIPE ends it, or if it exit
 | Killed while it has the file | Result |
 |---|---|
 | The opener | Discarded |
-| A process that has not written, itself or through a child | No effect |
+| A process that has not written, itself or through a child | No effect, unless nothing is written yet. It then counts as a writer. |
 | A worker: a fork without `execve`, while the opener has the file or by SIGTERM; or any writer by SIGTERM, if another has written too | No effect |
 | Another writer | Discarded, and the opener's `close` fails, unless another process writes afterwards or the opener exits with 0 while it has the file |
 

@@ -104,6 +104,11 @@ func (j *Job) mayHaveDescriptor(processID int) bool {
 // loses its descriptors. It examines every tracked process, because the closes of a killed job arrive in any order.
 // It reports whether the closer is the opener.
 func (j *Job) RecordClose(threadID uint32) (isOpener bool) {
+	closerID := getProcessID(threadID)
+	// A command can be killed before its first output, as a sort that runs out of memory is.
+	if j.writerCount == 0 && j.processes[closerID] == nil && findExit(closerID) != nil {
+		j.processes[closerID] = &process{id: closerID}
+	}
 	// The order matters, because the exit of the opener overrules that of a writer.
 	for _, tracked := range j.processes {
 		if tracked != j.opener {
@@ -111,7 +116,7 @@ func (j *Job) RecordClose(threadID uint32) (isOpener bool) {
 		}
 	}
 	j.checkExit(j.opener)
-	closer := j.processes[getProcessID(threadID)]
+	closer := j.processes[closerID]
 	if closer != nil && !j.mayHaveDescriptor(closer.id) {
 		// The closer is blocked in this request, so it was not ending above unless it is now.
 		j.forgetProcess(closer)
