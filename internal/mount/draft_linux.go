@@ -42,7 +42,7 @@ type draft struct {
 
 	// authors are the opens that have changed the draft and are not closed.
 	authors []*writer
-	// hasCompleteOpen means that an open has written and was closed by a job that was not killed. hasKilledOpen is the opposite.
+	// hasCompleteOpen means that a job has written and closed the file. hasKilledOpen means that one was killed instead.
 	hasCompleteOpen, hasKilledOpen bool
 
 	// ended is closed once err is the result.

@@ -121,6 +121,11 @@ func testAppendChangesNothingElse(f fixture) {
 		require.Equal(f, coset.Metadata{"patient": "17"}, entries, name)
 		require.Equal(f, coset.Tags{"stage": "final"}, tags, name)
 	}
+
+	f.runScript("echo one >former; mv former present; echo two >>present")
+	record, err := f.other.Purge(f.Context(), f.bucket, f.getKey("former"), coset.PurgeOptions{})
+	require.ErrorIs(f, err, coset.ErrPrecondition)
+	require.Contains(f, fmt.Sprint(record.Holders), f.getKey("present"))
 }
 
 func testConcurrentAppendsAreKept(f fixture) {
@@ -147,6 +152,7 @@ func testAppendRefusesWithdrawnVersion(f fixture) {
 	require.ErrorIs(f, err, coset.ErrLocked)
 	require.ErrorIs(f, opened.Close(), syscall.ESTALE)
 	require.NoFileExists(f, f.getPath("a"))
+	require.Equal(f, "two", f.runScript("printf two >>a; cat a"))
 }
 
 // The test sends the kernel's requests itself, because a program cannot overwrite a key between the lookup and the open.

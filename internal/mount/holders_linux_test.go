@@ -39,6 +39,7 @@ func testKilledJobStoresNothing(f fixture) {
 		"background": `{ (read -r <"$gate"; echo one; kill -KILL $BASHPID) & } >background; echo >"$gate"; wait`,
 		"dash":       `sh -c 'sh -c "echo one; kill -TERM \$\$" >dash; exit $?' || true`,
 		"silent":     `sh -c 'sh -c "kill -KILL \$\$" >silent; exit $?' || true`,
+		"nested":     `bash -c '{ /bin/echo one >>/dev/stdout; kill -KILL $$; } >nested' || true`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
@@ -140,4 +141,15 @@ os.wait()'`)
 func testReleasePublishesAfterUndecidedClose(f fixture) {
 	f.putText("a", "")
 	require.Equal(f, "1\n1\n2\n", f.runScript(`exec 3>>a; for line in 1 2; do echo $line >>a; cat a; done`))
+}
+
+func testAppendDoesNotWaitForAnotherJob(f fixture) {
+	f.putText("a", "")
+	running := f.openFile("a", os.O_RDWR|os.O_APPEND)
+	f.writeText(running, "one\n")
+	f.runScript("echo two >>a")
+	require.Equal(f, "one\ntwo\n", f.getStoredText("a"))
+	f.writeText(running, "three\n")
+	require.NoError(f, running.Close())
+	require.Equal(f, "one\ntwo\nthree\n", f.getStoredText("a"))
 }

@@ -51,7 +51,7 @@ func (f fixture) addMount(lab *clustertest.Lab, name string) fixture {
 	mounted, result := make(chan struct{}), make(chan error, 1)
 	options := Options{
 		Client: openClient(f.T, lab), Bucket: name, Prefix: f.getKey(""), Directory: f.directory,
-		Logger: slog.New(slog.NewTextHandler(f.Output(), nil)), OnMounted: func() { close(mounted) },
+		Logger: slog.New(slog.DiscardHandler), OnMounted: func() { close(mounted) },
 	}
 	go func() { result <- Serve(f.Context(), options) }()
 	select {
@@ -116,8 +116,12 @@ func (f fixture) runScript(script string) string {
 }
 
 func startCluster(t *testing.T) *clustertest.Cluster {
+	return startClusterWith(t, clustertest.Options{})
+}
+
+func startClusterWith(t *testing.T, options clustertest.Options) *clustertest.Cluster {
 	mounttest.SkipWithoutFUSE(t)
-	cluster := clustertest.Start(t, clustertest.Options{})
+	cluster := clustertest.Start(t, options)
 	require.NoError(t, openClient(t, cluster.Administrator).CreateBucket(context.Background(), bucket, coset.BucketOptions{}))
 	return cluster
 }
@@ -125,42 +129,43 @@ func startCluster(t *testing.T) *clustertest.Cluster {
 func TestMount(t *testing.T) {
 	cluster := startCluster(t)
 	for name, test := range map[string]func(fixture){
-		"open file keeps its version":            testOpenFileKeepsVersion,
-		"close and fsync commit":                 testCloseAndFsyncCommit,
-		"failed write keeps the old file":        testFailedWriteKeepsOldFile,
-		"close reports a refused commit":         testCloseReportsRefusedCommit,
-		"stale descriptor changes no key":        testStaleDescriptorChangesNoKey,
-		"descriptor follows its rename":          testDescriptorFollowsRename,
-		"append beside a reader":                 testAppendBesideReader,
-		"killed writer stores nothing":           testKilledWriterStoresNothing,
-		"exec commits a closed descriptor":       testExecCommitsClosedDescriptor,
-		"redirection commits once":               testRedirectionCommitsOnce,
-		"shared descriptor commits once":         testSharedDescriptorCommitsOnce,
-		"killed job stores nothing":              testKilledJobStoresNothing,
-		"last close reports the failure":         testLastCloseReportsFailure,
-		"programs copy, rename and delete":       testProgramsCopyRenameAndDelete,
-		"second open keeps the draft":            testSecondOpenPublishesNoFragment,
-		"successful job keeps its file":          testSuccessfulJobKeepsFile,
-		"unseen failure fails later opens":       testUnseenFailureFailsLaterOpens,
-		"sent descriptor is a holder":            testSentDescriptorIsHolder,
-		"release publishes after hidden holders": testReleasePublishesAfterUndecidedClose,
-		"synchronous write commits":              testSynchronousWriteCommits,
-		"small file is written at any offset":    testSmallFileIsWrittenAtAnyOffset,
-		"draft follows rename and deletion":      testDraftFollowsRenameAndDeletion,
-		"known refusals come early":              testKnownRefusalsComeEarly,
-		"append changes nothing else":            testAppendChangesNothingElse,
-		"concurrent appends are kept":            testConcurrentAppendsAreKept,
-		"append refuses a withdrawn version":     testAppendRefusesWithdrawnVersion,
-		"open after an overwrite":                testOpenAfterOverwriteReadsWholeVersion,
-		"overwrite beside readers":               testOverwriteBesideReaders,
-		"flock covers all versions":              testFlockCoversAllVersions,
-		"file times":                             testFileTimes,
-		"directory rename":                       testDirectoryRename,
-		"directory existence":                    testDirectoryExistence,
-		"directory times":                        testDirectoryTimes,
-		"listing is true or fails":               testListingIsTrueOrFails,
-		"prefix grant":                           testPrefixGrant,
-		"random programs":                        testRandomPrograms,
+		"open file keeps its version":         testOpenFileKeepsVersion,
+		"close and fsync commit":              testCloseAndFsyncCommit,
+		"failed write keeps the old file":     testFailedWriteKeepsOldFile,
+		"close reports a refused commit":      testCloseReportsRefusedCommit,
+		"stale descriptor changes no key":     testStaleDescriptorChangesNoKey,
+		"descriptor follows its rename":       testDescriptorFollowsRename,
+		"append beside a reader":              testAppendBesideReader,
+		"killed writer stores nothing":        testKilledWriterStoresNothing,
+		"exec commits a closed descriptor":    testExecCommitsClosedDescriptor,
+		"redirection commits once":            testRedirectionCommitsOnce,
+		"shared descriptor commits once":      testSharedDescriptorCommitsOnce,
+		"killed job stores nothing":           testKilledJobStoresNothing,
+		"last close reports the failure":      testLastCloseReportsFailure,
+		"programs copy, rename and delete":    testProgramsCopyRenameAndDelete,
+		"second open keeps the draft":         testSecondOpenPublishesNoFragment,
+		"successful job keeps its file":       testSuccessfulJobKeepsFile,
+		"unseen failure fails later opens":    testUnseenFailureFailsLaterOpens,
+		"append waits for no other job":       testAppendDoesNotWaitForAnotherJob,
+		"sent descriptor is a holder":         testSentDescriptorIsHolder,
+		"release follows an undecided close":  testReleasePublishesAfterUndecidedClose,
+		"synchronous write commits":           testSynchronousWriteCommits,
+		"small file is written at any offset": testSmallFileIsWrittenAtAnyOffset,
+		"draft follows rename and deletion":   testDraftFollowsRenameAndDeletion,
+		"known refusals come early":           testKnownRefusalsComeEarly,
+		"append changes nothing else":         testAppendChangesNothingElse,
+		"concurrent appends are kept":         testConcurrentAppendsAreKept,
+		"append refuses a withdrawn version":  testAppendRefusesWithdrawnVersion,
+		"open after an overwrite":             testOpenAfterOverwriteReadsWholeVersion,
+		"overwrite beside readers":            testOverwriteBesideReaders,
+		"flock covers all versions":           testFlockCoversAllVersions,
+		"file times":                          testFileTimes,
+		"directory rename":                    testDirectoryRename,
+		"directory existence":                 testDirectoryExistence,
+		"directory times":                     testDirectoryTimes,
+		"listing is true or fails":            testListingIsTrueOrFails,
+		"prefix grant":                        testPrefixGrant,
+		"random programs":                     testRandomPrograms,
 	} {
 		t.Run(name, func(t *testing.T) { test(startMount(t, cluster)) })
 	}

@@ -23,6 +23,8 @@ type writer struct {
 	inode *inode
 	flags uint32
 	job   *holders.Job
+	// isNested means that the opener had the file open for writing already, as for /dev/stdout. Both opens belong to one job.
+	isNested bool
 	// closeCount counts the closes that have arrived and have not got the mutex.
 	closeCount atomic.Int32
 
@@ -114,6 +116,7 @@ func (f *file) addWriter(node *inode, threadID, flags uint32) (*writer, error) {
 		}
 	}
 	w := &writer{inode: node, flags: flags, job: holders.NewJob(holders.Identity{Device: f.system.device.Load(), InodeNumber: f.number}, threadID)}
+	w.isNested = len(f.writers) > 0 && w.job.IsOpenerHolding()
 	if f.draft == nil && (isTruncation || f.base == nil) {
 		// Without O_TRUNC, the caller does not intend to replace what another client stores meanwhile.
 		isExclusive := flags&syscall.O_EXCL != 0
@@ -315,7 +318,8 @@ func (w *writer) findHolders() holders.Result {
 	return result
 }
 
-// leaveDraft follows the last close of an open. The last author to leave publishes the draft, unless only killed jobs have written it.
+// leaveDraft follows the last close of an open. The last author to leave publishes the draft, unless a killed job has
+// overwritten the file, or was the only one to append to it.
 func (w *writer) leaveDraft() error {
 	f := w.getFile()
 	d := f.draft
@@ -326,13 +330,19 @@ func (w *writer) leaveDraft() error {
 	if w.job.IsKilled() {
 		w.err = errKilled
 		d.hasKilledOpen = true
-	} else if w.hasWritten {
-		d.hasCompleteOpen = true
 	}
+	isComplete := w.hasWritten && w.err == nil && !w.isNested
+	d.hasCompleteOpen = d.hasCompleteOpen || isComplete
 	w.hasWritten = false
+	// An append does not wait for the other jobs that append to the file, which may run for days.
+	isIndependent := isComplete && d.isAppendOnly && d.isContinued && !f.system.isWriteOnce && !f.isUnlinked &&
+		!slices.ContainsFunc(d.authors, func(author *writer) bool { return author.isNested })
 	switch {
-	case len(d.authors) > 0:
-	case d.hasKilledOpen && !d.hasCompleteOpen:
+	case len(d.authors) > 0 && !isIndependent:
+	case d.hasKilledOpen && !(d.hasCompleteOpen && d.isContinued):
+		if d.hasCompleteOpen && !f.isUnlinked {
+			f.recordLoss(errKilled)
+		}
 		w.err = errKilled
 		f.endDraft(errKilled)
 	case f.isUnlinked:

@@ -45,7 +45,7 @@ A holder that closes during the search blocks in its own FLUSH, and may have for
 A holder that is found sends a FLUSH later, so the final one finds none.
 
 It is undecided, and RELEASE publishes, if the closer is outside the mount's PID namespace, or a process of the opener's session or descent has an unreadable table, as after `sudo`.
-The same mount then waits for RELEASE before it opens or renames the file.
+So it is if another open of the file has the same flags, because `/proc` does not tell their descriptors apart. The same mount then waits for RELEASE before it opens or renames the file.
 
 ### What cannot be met
 
@@ -53,6 +53,7 @@ The same mount then waits for RELEASE before it opens or renames the file.
 |---|---|---|
 | A shell ignores the error of its `close`, or a program exits without one | The error has no other way to the program. The cause can arise after the last write. | Point 3: early checks, failing opens, the mount's exit code |
 | The descriptor is in transit in a Unix socket, or only mapped | It is in no table, and FLUSH equals that of a last close. | That close publishes. Later writes continue the file. The same holds for an older process of another process group that has received it and not written yet: reading all tables of a machine at each close is too slow. |
+| Two machines create a file with `O_EXCL` | The open would have to publish an empty version, against point 1. | Both opens succeed, and the second close fails. `mkdir` is a lock. |
 | The holders are hidden | The two runs above | RELEASE publishes, just after `close` has returned. A kill outside the PID namespace is not seen. |
 | A writer other than the opener is killed, and the opener closes the file and runs on | `sh -c 'tool > file; exit $?'` and `sh -c 'tool > file; exit 0'` are the same up to that close. One is a killed job, and one succeeds. | The rule below |
 
@@ -77,7 +78,11 @@ All opens of a key for writing share one inode and one **draft**, the unpublishe
 limit. Until then it can be written at any offset, renamed and deleted, and an append that meets another client's is repeated. A larger one streams into one `Put`, in sequence.
 A spool on a local disk would lift that limit, but needs room for every output on each compute node, and moves the whole transfer into `close`.
 
-An append copies the version that it continues. Its commit takes the tags of that moment, follows a rewrite, and fails in the catalog if the tags have changed since or the version is withdrawn.
+With several opens, the last one to close publishes. An append does not wait for an unrelated job's, and so publishes what that has written too.
+If a killed job has truncated the file, the draft is discarded; another job's writes to it then count as lost.
+A file with a draft cannot be opened for reading, because the previous version would be outdated for its writer, and the draft is no version.
+
+An append copies the version that it continues, and names it as its source, which keeps the former names. Its commit takes the tags of that moment, follows a rewrite, and fails in the catalog if the tags have changed since or the version is withdrawn.
 
 ## Reads
 
@@ -106,7 +111,18 @@ A listing that has to omit a key ends with an error. A rename moves each key wit
 
 ## Measured
 
-These figures are of the first design. The read path is the same.
+The second design beside release 0.5.0, alternately on one `coset dev start` with 5 groups, at a load average of about 280 on 32 cores. Medians of 100, or of 3 for the large files, in ms:
+
+| Operation | 0.5.0 | Second design | Added work |
+|---|---|---|---|
+| Create 4 KiB | 88 | 122 | Queries for the directory and the quota; three lists of processes |
+| Overwrite 4 KiB | 77 | 88 | The quota; the lists |
+| First read of 4 KiB; `stat` | 28; 7 | 34; 8 | None, so this is the noise |
+| Rename; delete | 89; 25 | 100; 43 | A query for the directory |
+| `stat` of a directory | 0.1 | 14 | A query of the change log, and once a listing |
+| `cat` of 200 MB; `dd` of 100 MiB | 915; 731 | 851; 722 | None |
+
+The other figures are of the first design. The read path is the same.
 
 On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a load average of 160 to 300. The times are only indications.
 
@@ -182,7 +198,10 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 - Modes are ignored, and sealed times are not shown. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
 - A file that is being written gives EBUSY on the same mount, not its previous version.
-- macOS is absent.
+- The rename of a directory is not atomic. A failure moves the keys back, but a crash leaves them under two names.
+- An append above 8 MiB fails if another client's comes first, and a file of that size cannot be renamed while it is written.
+- `fcntl` locks apply to one inode, so not between a reader and a writer.
+- A mount by a user other than root is untried, and macOS is absent.
 
 ## On a quiet machine
 

@@ -56,6 +56,12 @@ func NewJob(file Identity, openerThreadID uint32) *Job {
 	return job
 }
 
+// IsOpenerHolding reports, before the open returns, whether the opener can already write to the file through another open.
+func (j *Job) IsOpenerHolding() bool {
+	flags, _ := listDescriptorFlags(j.opener.id, j.file)
+	return len(flags) > 0
+}
+
 // RecordWrite must be called before the write returns, because the thread may end before the file is closed.
 func (j *Job) RecordWrite(threadID uint32) {
 	writer := j.threads[threadID]

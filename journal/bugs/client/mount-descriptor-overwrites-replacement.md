@@ -11,7 +11,6 @@ So did an open of `/proc/PID/fd/N` with `O_TRUNC`, for which the kernel makes no
 A later `write`, `fsync` or `close` fails, and the key is unchanged. A rename creates a version, so the inode records it: a descriptor follows the renames of its own file on the same mount.
 
 **What remains.** An open with `O_TRUNC` by name is a `put` that commits at the close, so it replaces what another client has stored meanwhile. That is intended.
-An open of `/proc/PID/fd/N` does not detect a change by another client, and one that reopens a writer's descriptor for reading gets the key's current version.
-An `ftruncate` to the size that the descriptor last saw does nothing, even if another descriptor has changed the file since.
+The mount's second design also refuses an open of `/proc/PID/fd/N`, and an `ftruncate` to the size that the descriptor last saw, after another client's change.
 
 **Tests.** `TestMount/stale_descriptor_changes_no_key` and `TestMount/descriptor_follows_its_rename`.
