@@ -191,7 +191,7 @@ func (s *fileSystem) moveDirectory(source, destination string) error {
 	}
 	if movedNames, err := s.moveKeys(move.names, source, destination); err != nil {
 		if _, undoErr := s.moveKeys(movedNames, destination, source); undoErr != nil {
-			return fmt.Errorf("%w; some keys remain under %q, because moving them back failed: %v", err, destination, undoErr)
+			return fmt.Errorf("%w; some keys remain under %q, because moving them back failed: %s", err, destination, undoErr.Error())
 		}
 		return err
 	}

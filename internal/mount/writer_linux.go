@@ -339,7 +339,7 @@ func (w *writer) leaveDraft() error {
 		!slices.ContainsFunc(d.authors, func(author *writer) bool { return author.isNested })
 	switch {
 	case len(d.authors) > 0 && !isIndependent:
-	case d.hasKilledOpen && !(d.hasCompleteOpen && d.isContinued):
+	case d.hasKilledOpen && (!d.hasCompleteOpen || !d.isContinued):
 		if d.hasCompleteOpen && !f.isUnlinked {
 			f.recordLoss(errKilled)
 		}
