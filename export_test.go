@@ -2,3 +2,6 @@ package coset
 
 // SetWriteOnlyUploadLimit replaces maxCreatedUploadCount.
 func (c *Client) SetWriteOnlyUploadLimit(count int) { c.createdUploads.Resize(count) }
+
+// OmitWithdrawn lets a test supply the page that follows 10,000 withdrawn versions.
+var OmitWithdrawn = (*Client).omitWithdrawn

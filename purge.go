@@ -234,7 +234,7 @@ func (c *Client) ListUnconfirmedPurges(ctx context.Context, bucket, key string, 
 				keys[holder.Shared.Key] = true
 			}
 			// An empty page whose Next has no ID stands for a retention of format 1, which has no key.
-			if page.Next == nil || len(page.Segments) == 0 && page.Next.ID == (segment.ID{}) {
+			if page.Next == nil || len(page.Segments) == 0 && !page.IsFull && page.Next.ID == (segment.ID{}) {
 				break
 			}
 			// A page also ends at a segment that is not dead yet, so the next one starts after its key.

@@ -139,6 +139,24 @@ func TestCopyOfPurgedSourceIsRefused(t *testing.T) {
 	h.requireCode(errcode.NotFound, ofPurged)
 }
 
+func TestRunningPurgeFindsLaterCopyOfItsSharer(t *testing.T) {
+	for _, tickCount := range []int{0, 1} {
+		h := newCopyHarness(t)
+		h.commitKind("key", 1)
+		h.requireCode(errcode.OK, h.makeCopy("key", "sharer", false))
+		purge := makePurge("key", false)
+		h.requireCode(errcode.OK, purge)
+		for range tickCount {
+			h.advanceClock(time.Nanosecond)
+		}
+		h.requireCode(errcode.OK, h.makeEncodedCopy(inTestBucket("sharer"), inOtherBucket("copy"), false))
+		h.purgeName(inTestBucket("sharer"))
+		page, err := h.ListPurged(&catalog.ListPurgedRequest{Purge: *purge.Purge, AcceptsShared: true, AcceptsCopies: true}, true)
+		require.NoError(t, err)
+		require.Len(t, page.Copies, 1, "after %d ticks", tickCount)
+	}
+}
+
 func TestEncodedMoveWithinBucketIsOneCommit(t *testing.T) {
 	h := newHarness(t)
 	h.commitKey("key", 10)

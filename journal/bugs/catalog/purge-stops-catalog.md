@@ -19,6 +19,9 @@
 
 A page of the purged segments ends after 10,000 reads.
 
+With 75 processes on an overloaded machine, one run each: a cluster of 0.5.0 that was stuck on 60,000 markers accepted a put 3 s after its restart with this release. In format 6, the purge of 100,000
+markers took 13 s, and the slowest of 143 puts meanwhile took 0.39 s, against 0.09 s for 30 before it.
+
 **Remains.** Until the upgrade has ended, a step is linear in the history of one key.
 
 **Test.** `TestPurgeOfLockedCopiesReadsEachOnce`, `TestPurgeStepEndsAfterManySources`, `TestPurgeOfManyDeleteMarkersIsBounded`, `TestEndOfLockContinuesInFurtherCommands`. They count reads, in both formats.

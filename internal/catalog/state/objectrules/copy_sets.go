@@ -199,8 +199,8 @@ func (t *Rules) openCopySet(source *copySource) *schema.CopiedFile {
 		t.addCopySetName(member.OwnSet, source.Bucket, source.Key)
 		for _, reference := range t.ListReferences(id) {
 			t.addCopySetName(member.OwnSet, source.Bucket, reference.Key)
-			// A purge that waits for the shared sources would otherwise be confirmed when those die.
-			if t.IsPurged(source.Bucket, reference.Key, id) {
+			// A purge that waits for the shared sources, or will from the next tick on, would otherwise be confirmed when those die.
+			if t.IsPurged(source.Bucket, reference.Key, id) || t.IsPurged(source.Bucket, reference.Key, reference.Head) {
 				t.storeSharedPurge(source.Bucket, reference.Key, member.OwnSet)
 			}
 		}
