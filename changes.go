@@ -58,7 +58,7 @@ func (c *Client) ListChanges(ctx context.Context, bucket, prefix string, after C
 	return c.readChanges(ctx, bucket, prefix, after, false)
 }
 
-// AwaitChanges is ListChanges that waits while there is no change, and then returns an empty page after about 20 seconds.
+// AwaitChanges is ListChanges that waits while there is no change, and then returns an empty page after at most about 20 seconds.
 // Its page may end before the latest change, although it is not truncated. With the empty cursor it does not wait.
 func (c *Client) AwaitChanges(ctx context.Context, bucket, prefix string, after Cursor) (ChangePage, error) {
 	return c.readChanges(ctx, bucket, prefix, after, true)

@@ -26,7 +26,7 @@ type MemberReport struct {
 	DiskID topology.DiskID // 0 if unknown
 	// SpareBytes is the result of topology.Config.ComputeSpareBytes, or 0 if unknown.
 	SpareBytes int64 `cbor:",omitempty"`
-	// SpareReserveBytes is the free space above half of the reserve, or 0 if unknown.
+	// SpareReserveBytes is the free space that a new catalog voter may take, or 0 if unknown.
 	SpareReserveBytes int64 `cbor:",omitempty"`
 }
 
@@ -105,6 +105,8 @@ type GroupUpdate struct {
 	ExpectedMoves []ExpectedMove `cbor:",omitempty"`
 	// ReturningSlots holds the slots that spares serve although their primaries run again.
 	ReturningSlots []uint8 `cbor:",omitempty"`
+	// UnansweredSlots holds the slots that have not answered the leader's own last call.
+	UnansweredSlots []uint8 `cbor:",omitempty"`
 }
 
 // ExpectedMove is a prediction, on which nothing but the opening of connections may depend.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -137,6 +138,9 @@ func (n *node) runLeaseRenewal() error {
 			nextCensusTime = time.Now().Add(time.Duration(n.options.Lineage.GetState().Config.CountServers()) * time.Second / maxExchangeRate)
 			tally = n.takeCensus(n.countLeaseSet)
 		}
+		if isDue && !tally.IsSufficient() {
+			n.yieldRenewalTurn()
+		}
 		if isDue && tally.IsSufficient() {
 			_ = n.withLock(func() error { // The next round reports a stopped member.
 				n.confirmedRequestCount = requestCount
@@ -150,14 +154,27 @@ func (n *node) runLeaseRenewal() error {
 	}
 }
 
-// isFirstFollowerLocked reports whether no serving follower has a lower ID. Only that follower renews the lease for a late
-// leader, and the others copy it. Under overload, the handshakes of every voter with every server would delay all renewals.
+// isFirstFollowerLocked reports whether no serving follower has an earlier turn, or the same and a lower ID. Only that follower renews
+// the lease for a late leader, and the others copy it. Under overload, the handshakes of every voter with every server would delay all renewals.
 func (n *node) isFirstFollowerLocked() bool {
 	return !slices.ContainsFunc(n.knownMembership.Voters, func(voter quorum.MemberID) bool {
 		peer := n.peers.states[voter]
-		return voter < n.identity.Member && voter != n.leader && peer != nil && time.Since(peer.answerTime) < followerRenewalThreshold &&
-			(peer.report.IsGateOpen || peer.report.Member == 0)
+		if voter == n.leader || peer == nil || time.Since(peer.answerTime) >= followerRenewalThreshold {
+			return false
+		}
+		isEarlier := cmp.Or(cmp.Compare(peer.report.RenewalTurn, n.renewalTurn), cmp.Compare(voter, n.identity.Member)) < 0
+		return isEarlier && (peer.report.IsGateOpen || peer.report.Member == 0)
 	})
+}
+
+// yieldRenewalTurn puts this member behind all other voters after a failed renewal, because they may reach more servers.
+func (n *node) yieldRenewalTurn() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, peer := range n.peers.states {
+		n.renewalTurn = max(n.renewalTurn, min(peer.report.RenewalTurn, math.MaxInt64))
+	}
+	n.renewalTurn++
 }
 
 // countLeaseSet is the lineage.Threshold of a renewal. Before the lease has ended, unconfirmed servers count too, because a
@@ -238,9 +255,18 @@ func (h *Host) PlanArbiterChange(ctx context.Context, clusterMap *topology.Map) 
 	if !lineage.IsArbiterChangeDue(clusterMap.Arbiters, target, topology.CountRecoveries(n.getStatus().AppliedIndex)) {
 		return nil
 	}
-	census := h.options.Lineage.TakeCensus(ctx, h.options.Client, lineage.CensusOptions{
+	options := lineage.CensusOptions{
 		Arbiters: clusterMap.Arbiters, IsComplete: func(census *lineage.Census) bool { return census.PlanArbiterChange(target) != nil },
-	})
+	}
+	census := h.options.Lineage.TakeCensus(ctx, h.options.Client, options)
+	// A lease under the outgoing groups alone must end before those leave, and before a server can forget the record that ends it.
+	if next := census.PlanArbiterChange(target); next != nil && next.OutgoingGroups == nil && clusterMap.Arbiters != nil && clusterMap.Arbiters.OutgoingGroups != nil {
+		if wait.Sleep(ctx, recoveryplan.LeaseExpiryDelay) != nil {
+			return nil
+		}
+		options.Previous = census.SelectRecordHolders()
+		census = h.options.Lineage.TakeCensus(ctx, h.options.Client, options)
+	}
 	// The gate is closed if an answer has shown a later catalog.
 	if n.withLock(n.checkGateLocked) != nil {
 		return nil

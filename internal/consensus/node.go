@@ -86,6 +86,8 @@ type node struct {
 	leaseExpiryTime time.Time
 	// confirmedRequestCount is renewalRequestCount at the start of the last successful renewal.
 	confirmedRequestCount uint64
+	// renewalTurn orders the followers that may renew the lease, the lowest first.
+	renewalTurn uint64
 	// lastQueued is the last entry that Raft has passed to the appender.
 	lastQueued quorum.LogPosition
 	// learners and invitations describe the joins that this leader has observed or begun in its term.

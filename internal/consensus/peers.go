@@ -24,6 +24,8 @@ type peerReport struct {
 	Handovers  handoverReport
 	// LeaseDuration is what remains of the lease. It is zero unless IsGateOpen.
 	LeaseDuration time.Duration
+	// RenewalTurn is 0 until a renewal of the lease has failed on the member, and from release 0.5.0.
+	RenewalTurn uint64 `cbor:",omitempty"`
 }
 
 func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (*peerReport, error) {
@@ -37,6 +39,7 @@ func (h *Host) handlePoll(_ context.Context, peer *identity.Peer, _ *struct{}) (
 	report := &peerReport{ClusterID: n.identity.ClusterID, Member: n.identity.Member, DiskDelay: n.getDiskDelay()}
 	return report, n.withLock(func() error {
 		report.VoteToken, report.Digest = n.tokens.Own, n.digests.own
+		report.RenewalTurn = n.renewalTurn
 		report.Handovers = n.handovers.getReport()
 		report.IsGateOpen, report.SlowPeers = n.checkGateLocked() == nil, n.peers.listSlowPeers()
 		if report.IsGateOpen {

@@ -32,19 +32,26 @@ func measureDisk(options *Options) (limits spaceLimits, freeBytes uint64) {
 	}, usage.AvailBytes
 }
 
-// EstimateMemberBytes returns the disk space that a new member needs: twice this member's tables, because compactions copy
-// them, and twice the size of its reserve for the write-ahead logs.
-func (h *Host) EstimateMemberBytes() (byteCount int64, err error) {
+// MemberSize is the disk space of a member.
+type MemberSize struct {
+	TableBytes int64
+	// TotalBytes is twice TableBytes, because compactions copy them, and twice the size of the reserve for the write-ahead logs.
+	TotalBytes int64
+}
+
+// EstimateMemberSize returns the disk space that a new member needs.
+func (h *Host) EstimateMemberSize() (size MemberSize, err error) {
 	n, err := h.getNode()
 	if err != nil {
-		return 0, err
+		return size, err
 	}
 	err = n.useDatabase(func() error {
 		limits, _ := measureDisk(n.options)
-		byteCount = 2 * (n.database.Metrics().Total().TablesSize + int64(limits.reserveSize))
+		size.TableBytes = n.database.Metrics().Total().TablesSize
+		size.TotalBytes = 2 * (size.TableBytes + int64(limits.reserveSize))
 		return nil
 	})
-	return byteCount, err
+	return size, err
 }
 
 func isDiskFull(err error) bool {

@@ -58,6 +58,8 @@ type Census struct {
 	// unconfirmedCounts is the part of counts, by group, that is from unconfirmed servers.
 	unconfirmedCounts map[topology.GroupID]int
 	bootIDs           map[topology.ServerID]uint64
+	// holderBootIDs is the part of bootIDs whose servers have stored own.
+	holderBootIDs map[topology.ServerID]uint64
 	// reports holds the distinct records that are newer than own.
 	reports []recordReport
 }
@@ -72,6 +74,7 @@ func NewCensus(applied *topology.Config, own *topology.Arbiters, recoveryCount u
 	return &Census{
 		Applied: applied, own: own, recoveryCount: recoveryCount,
 		counts: map[uint64]map[topology.GroupID]int{}, unconfirmedCounts: map[topology.GroupID]int{}, bootIDs: map[topology.ServerID]uint64{},
+		holderBootIDs: map[topology.ServerID]uint64{},
 	}
 }
 
@@ -79,6 +82,9 @@ func NewCensus(applied *topology.Config, own *topology.Arbiters, recoveryCount u
 func (c *Census) AddAnswer(server topology.ServerID, answer *ExchangeResponse) {
 	storedIndex, record := answer.ArbiterIndex, answer.Arbiters
 	c.Answered, c.bootIDs[server] = append(c.Answered, server), answer.BootID
+	if storedIndex == c.own.GetIndex() {
+		c.holderBootIDs[server] = answer.BootID
+	}
 	if answer.IsUnconfirmed {
 		c.unconfirmedCounts[server.Group]++
 	}
@@ -95,6 +101,9 @@ func (c *Census) AddAnswer(server topology.ServerID, answer *ExchangeResponse) {
 		c.reports = append(c.reports, recordReport{record, 1})
 	}
 }
+
+// SelectRecordHolders returns a value for CensusOptions.Previous that admits only the servers that have stored the asker's record.
+func (c *Census) SelectRecordHolders() *Census { return &Census{bootIDs: c.holderBootIDs} }
 
 // hasRunOf reports whether server has answered c in the run with bootID.
 func (c *Census) hasRunOf(server topology.ServerID, bootID uint64) bool {

@@ -139,14 +139,16 @@ func (t *Tracker) AskAllServers(ctx context.Context, client *transport.Client) [
 }
 
 // ConfirmVoter returns nil if server is a voter of the current lineage, and another of its voters knows no later one.
+// This server is not that other voter, because its own lineage is what may be outdated.
 func (t *Tracker) ConfirmVoter(ctx context.Context, client *transport.Client, server topology.ServerID) error {
+	self := t.credentials.GetSelf().Server
 	t.AskServers(ctx, client, []topology.ServerID{server}, 1)
 	for {
 		current := t.GetState().Current
 		if current == nil {
 			return nil
 		}
-		others := slices.DeleteFunc(slices.Clone(current.Voters), func(voter topology.ServerID) bool { return voter == server })
+		others := slices.DeleteFunc(slices.Clone(current.Voters), func(voter topology.ServerID) bool { return voter == server || voter == self })
 		isConfirmed := len(others) == 0 || len(t.AskServers(ctx, client, others, 1)) > 0
 		switch {
 		case t.GetState().Current != current:

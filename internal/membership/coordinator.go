@@ -22,6 +22,10 @@ type member struct {
 	// isUp is the result of selectUpSlots, unless the member is that of selectYieldingSlot.
 	isUp, isYielding bool
 	arrivalNumber    uint64
+	// suspectedSince is the time since which the catalog leader has not reached the member, or zero.
+	suspectedSince time.Time
+	// isUnreachable is set while witnesses in other groups confirm that.
+	isUnreachable bool
 }
 
 func (r *member) isWorking() bool { return r.hasAnswered && r.heartbeat.DiskFailure == "" }
@@ -134,12 +138,7 @@ func (m *Monitor) updateUpSlots() (hasChange bool) {
 // sendReports reports the group periodically, and at once after a change.
 func (m *Monitor) sendReports(ctx context.Context) {
 	var estimator timeEstimator
-	failureCount := 0
 	for wait.SleepUntilSignal(ctx, catalog.GroupReportInterval, m.reportSignal) == nil {
-		// Reports that only the leader receives would keep it from requesting the callbacks that replace this coordinator.
-		if failureCount >= maxUnconfirmedReportCount && m.reachesOnlyLocalVoter(ctx) {
-			continue
-		}
 		report := m.newGroupReport()
 		if report == nil {
 			continue
@@ -154,13 +153,12 @@ func (m *Monitor) sendReports(ctx context.Context) {
 		cancel()
 		if err != nil {
 			m.options.Logger.Debug("report the group", "error", err)
-			failureCount++
 			continue
 		}
-		failureCount = 0
 		m.mutex.Lock()
 		m.update = pollRequest{MapVersion: update.MapVersion, DeadLogCursor: update.DeadLogCursor}
 		m.clusterServiceTime, m.unreportedSince, m.returningSlots = &update.DiskServiceTime, time.Time{}, update.ReturningSlots
+		m.recordSuspicionsLocked(update.UnansweredSlots)
 		m.isRepairIdle = report.Repair.IsSurveyComplete && report.Repair.DegradedSegmentCount == 0
 		m.mutex.Unlock()
 		m.options.SetDeadLogEnd(update.DeadLogCursor)

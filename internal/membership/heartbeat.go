@@ -19,7 +19,7 @@ type Heartbeat struct {
 	Full bool `json:"full,omitempty" cbor:"4,keyasint,omitempty"`
 	// SpareBytes is the result of topology.Config.ComputeSpareBytes. Earlier releases send 0.
 	SpareBytes int64 `json:"-" cbor:"24,keyasint,omitempty"`
-	// SpareReserveBytes is the free space above the half of the reserve that no share or compaction takes. Earlier releases send 0.
+	// SpareReserveBytes is the free space that a new catalog voter may take. Earlier releases send 0.
 	SpareReserveBytes int64 `json:"-" cbor:"25,keyasint,omitempty"`
 	// DiskFailure is the cause for which the disk counts as lost, or empty.
 	DiskFailure string `json:"disk_failure,omitempty" cbor:"5,keyasint,omitempty"`
@@ -34,6 +34,8 @@ type Heartbeat struct {
 	ShareTotal int64 `json:"-" cbor:"101,keyasint,omitempty"`
 	// IsBackingOff is set in the reply to a poll while the server stays out of the coordinator role.
 	IsBackingOff bool `json:"-" cbor:"15,keyasint,omitempty"`
+	// IsUnreachable is set in the reply to a poll if the server has left the coordinator role because others cannot reach it.
+	IsUnreachable bool `json:"-" cbor:"150,keyasint,omitempty"`
 	// ReachedLeader is set in the reply to a poll if the server has just called the leader, which hears no report of the group.
 	ReachedLeader *topology.ServerID `json:"-" cbor:"19,keyasint,omitempty"`
 }

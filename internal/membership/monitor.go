@@ -3,7 +3,7 @@
 // The lowest live slot of a group is its coordinator. It polls the other members and sends one report for the group,
 // so the catalog leader's work grows with groups, and a server's does not grow with the cluster. A server that no lower
 // slot polls becomes a coordinator itself. Two coordinators at once only repeat each other's work.
-// A server that is slow, or whose disk has failed, or whose slot another machine holds, leaves the role to the next slot.
+// A server that is slow, or whose disk has failed, or that others cannot reach, or whose slot another machine holds, leaves the role to the next slot.
 package membership
 
 import (
@@ -73,6 +73,8 @@ type Monitor struct {
 	reportSignal chan struct{}
 	// unreachableLeader is set while this server is isolated. It then coordinates only if no other slot does.
 	unreachableLeader atomic.Pointer[topology.ServerID]
+	// connectivity holds a value of that type. Any but fullyConnected has at least the same effect.
+	connectivity atomic.Int32
 
 	mutex sync.Mutex
 	// lastPoll is when a coordinator that this server follows last polled it, and polledMapVersion what that named.
@@ -107,6 +109,7 @@ func New(options Options) *Monitor {
 	}
 	pollEndpoint.Handle(options.Server, m.handlePoll)
 	callbackEndpoint.Handle(options.Server, m.handleCallback)
+	options.Server.Handle(reachEndpoint.Method, m.handleReach)
 	return m
 }
 
@@ -119,6 +122,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { m.followMap(ctx) })
 	tasks.Go(func() { m.requestCallbacks(ctx) })
+	tasks.Go(func() { m.monitorReachability(ctx) })
 	for ctx.Err() == nil {
 		if delay := m.getTakeoverDelay(); delay > 0 {
 			_ = wait.Sleep(ctx, delay)
@@ -134,17 +138,25 @@ func (m *Monitor) getTakeoverDelay() time.Duration {
 	if heartbeat.DiskFailure != "" || m.options.Catalog.GetCachedMap().GetHolder(m.self) != m.options.Credentials.GetSelf().GetMachine() {
 		return pollInterval
 	}
+	if m.getConnectivity() == unreachableInGroup {
+		return pollInterval
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delay := min(m.backoff.updateDelay(&heartbeat, m.lastPoll, time.Now()), pollInterval)
 	rank := int(m.self.Slot)
-	if m.unreachableLeader.Load() != nil {
+	if m.isDemoted() {
 		rank += m.options.Credentials.GetConfig().Shape.GroupSize
 	}
 	if rank > 0 {
 		delay = max(delay, takeoverTimeout+time.Duration(rank)*takeoverStep-time.Since(m.lastPoll))
 	}
 	return delay
+}
+
+// isDemoted reports whether this server coordinates only if no other slot does.
+func (m *Monitor) isDemoted() bool {
+	return m.unreachableLeader.Load() != nil || m.getConnectivity() != fullyConnected
 }
 
 func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *pollRequest) (*Heartbeat, error) {
@@ -157,10 +169,11 @@ func (m *Monitor) handlePoll(_ context.Context, peer *identity.Peer, request *po
 		m.backoff.startBackoff(time.Now(), minBackoffDuration)
 	}
 	heartbeat.IsBackingOff = m.backoff.isActive
+	heartbeat.IsUnreachable = m.getConnectivity() >= unreachableFromOtherGroups
 	if time.Since(m.reachedLeaderAt) < callbackLifetime {
 		heartbeat.ReachedLeader = new(m.reachedLeader)
 	}
-	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.IsBackingOff || m.unreachableLeader.Load() != nil
+	isFollowing := peer.Server.Slot < m.self.Slot || heartbeat.IsBackingOff || m.isDemoted()
 	if isFollowing {
 		m.lastPoll, m.polledMapVersion = time.Now(), request.MapVersion
 	}

@@ -22,8 +22,6 @@ const (
 	callbackLifetime = 2*callbackInterval + pollTimeout
 	// isolationTimeout is how long a coordinator may fail to report while another member reaches the leader.
 	isolationTimeout = 3 * time.Second
-	// maxUnconfirmedReportCount is the number of consecutive failed reports after which a coordinator checks its isolation.
-	maxUnconfirmedReportCount = 3
 )
 
 // callbackRequest has an Update only after a reply has shown an older configuration, which may lack the leader's address.
@@ -92,25 +90,13 @@ func (m *Monitor) handleCallback(ctx context.Context, peer *identity.Peer, reque
 	return new(tracker.NewQuery()), nil
 }
 
-// callLeader reports whether leader has answered, which ends this server's isolation if a second voter does too.
+// callLeader reports whether leader has answered, which ends this server's isolation.
 func (m *Monitor) callLeader(ctx context.Context, leader topology.ServerID) bool {
 	hasAnswered := len(m.options.Catalog.GetLineage().AskServers(ctx, m.options.Client, []topology.ServerID{leader}, 1)) > 0
-	if hasAnswered && m.unreachableLeader.Load() != nil && !m.reachesOnlyLocalVoter(ctx) {
+	if hasAnswered {
 		m.unreachableLeader.Store(nil)
 	}
 	return hasAnswered
-}
-
-// reachesOnlyLocalVoter reports whether exactly one of several voters answers, in this server's group. A reply needs a second voter.
-func (m *Monitor) reachesOnlyLocalVoter(ctx context.Context) bool {
-	tracker := m.options.Catalog.GetLineage()
-	current := tracker.GetState().Current
-	isLocal := func(voter topology.ServerID) bool { return voter.Group == m.self.Group }
-	if current == nil || len(current.Voters) < 2 || len(slices.DeleteFunc(slices.Clone(current.Voters), isLocal)) != len(current.Voters)-1 {
-		return false
-	}
-	answered := tracker.AskServers(ctx, m.options.Client, current.Voters, 2)
-	return len(answered) == 1 && isLocal(answered[0])
 }
 
 // detectIsolation makes this coordinator leave its role if only other members reach the leader. The caller holds the mutex.

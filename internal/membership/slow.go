@@ -96,7 +96,8 @@ func selectUpSlots(members []member) []bool {
 	isUp, acceptingCount := make([]bool, len(members)), 0
 	for slot, member := range members {
 		isBlocked := member.slowness.isSlow && (member.slowness.isUnusable || member.heartbeat.DiskServiceTime >= blockedServiceTime)
-		if isUp[slot] = member.isWorking() && !isBlocked; isUp[slot] && !member.heartbeat.Full {
+		isReachable := !member.isUnreachable && !member.heartbeat.IsUnreachable
+		if isUp[slot] = member.isWorking() && !isBlocked && isReachable; isUp[slot] && !member.heartbeat.Full {
 			acceptingCount++
 		}
 	}

@@ -13,13 +13,17 @@ import (
 // getHeartbeat and getStatus read memory only, so they answer while the disk blocks.
 func (s *Server) getHeartbeat() membership.Heartbeat {
 	monitor := s.Store.GetMonitor()
+	// Each poll calls this function, so the reserve follows the map within a second.
+	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
+		monitor.SetVoterBytes(clusterMap.VoterBytes)
+	}
 	health, space := monitor.GetHealth(), monitor.GetSpace()
 	heartbeat := membership.Heartbeat{
 		Spare: s.Credentials.GetSelf().Spare, ShareTotal: s.Store.GetUsage().ShareCount,
 		DiskID: s.Store.GetDiskID(), BootID: s.bootID, DamageCount: s.Store.GetUsage().DamageCount, MissingKeyCount: s.Store.GetUsage().MissingKeyCount, Full: space.IsFull,
 		SpareBytes:      s.Credentials.GetConfig().ComputeSpareBytes(space.FreeBytes-space.ReservedBytes, space.TotalBytes),
 		DiskServiceTime: health.ServiceTime, DiskProbeTime: health.ProbeTime, SchedulingDelay: health.SchedulingDelay,
-		SpareReserveBytes: space.FreeBytes - space.ReservedBytes/2,
+		SpareReserveBytes: space.FreeBytes - space.ReclamationBytes,
 	}
 	if health.Failure != nil {
 		heartbeat.DiskFailure = health.Failure.Error()

@@ -40,6 +40,8 @@ type Map struct {
 	Arbiters *Arbiters `cbor:",omitempty"`
 	// RevocationSequence is that of the last revocation of a prefix grant that no client has sent to the servers. It needs format 6.
 	RevocationSequence uint64 `cbor:",omitempty"`
+	// VoterBytes is about the disk space that a new voter needs. It is 0 for a small catalog, and before format 6.
+	VoterBytes int64 `cbor:",omitempty"`
 }
 
 // MayHaveGenerations reports whether any share may have been renewed. A restore may have lost the record of that.

@@ -223,11 +223,17 @@ func TestOverloadIsRefusedAndServersKeepReserve(t *testing.T) {
 		done := startCalls(ctx, f.newClient(transport.ClientOptions{}), 200, transport.Message{Method: blockMethod})
 		require.ErrorIs(t, (<-done).Err, errcode.ErrOverloaded)
 	}
-	f.waitForBlockedCount(t, 448) // 7/8 of 16 MiB, at 32 KiB per request
+	f.waitForBlockedCount(t, 416) // 13/16 of 16 MiB, at 32 KiB per request
 	client := f.newClient(transport.ClientOptions{})
 	_, err := client.Call(t.Context(), serverID, transport.Message{Method: echoMethod, Body: make([]byte, 2<<20)})
 	require.ErrorIs(t, err, errcode.ErrOverloaded)
-	require.NoError(t, callEcho(f.newClient(transport.ClientOptions{Credentials: f.cluster.NewServerCredentials(topology.ServerID{})})))
+	serverClient := f.newClient(transport.ClientOptions{Credentials: f.cluster.NewServerCredentials(topology.ServerID{})})
+	_, err = serverClient.Call(t.Context(), serverID, transport.Message{Method: echoMethod, Priority: transport.Background})
+	require.NoError(t, err, "repair has a reserve")
+	waitUntil(t, func() bool { return f.server.ReserveMemory(1 << 20) })
+	require.False(t, f.server.ReserveMemory(1))
+	require.NoError(t, callEcho(serverClient))
+	f.server.ReleaseMemory(1 << 20)
 
 	cancel()
 	f.waitForFreeMemory(t)

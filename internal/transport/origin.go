@@ -141,6 +141,15 @@ func (c *serverConnection) startOriginCheck() *originCheck {
 	return check
 }
 
+// CheckOrigin returns nil if the configured address of the calling machine accepts a new connection now, and has dialed that of r.
+func (r *Request) CheckOrigin(ctx context.Context) error {
+	client := r.connection.server.options.Client
+	if client == nil {
+		return nil
+	}
+	return client.askOrigin(ctx, r.Peer.GetMachine(), r.connection.origin.conn)
+}
+
 // askOrigin returns nil if the process at the configured address of machine has dialed accepted.
 func (c *Client) askOrigin(connectionCtx context.Context, machine topology.ServerID, accepted *tls.Conn) error {
 	address, isKnown := c.options.Credentials.GetConfig().GetMachineAddress(machine)

@@ -52,7 +52,7 @@ func (r *Request) AllocateBody(size int) (*buffer.Buffer, error) {
 }
 
 func (r *Request) reserveMemory(size int) error {
-	err := r.connection.reserveMemory(int64(size), r.Priority)
+	err := r.connection.reserveMemory(int64(size), r.frame.priority)
 	if err == nil {
 		r.reservedSize += int64(size)
 	}
@@ -101,5 +101,5 @@ func (r *Request) admitResponse(response Response) error {
 func (r *Request) releasePayload() {
 	r.replyBody.Release()
 	r.body.Release()
-	r.connection.releaseMemory(r.reservedSize)
+	r.connection.releaseMemory(r.reservedSize, r.frame.priority)
 }

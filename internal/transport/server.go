@@ -77,6 +77,8 @@ type Server struct {
 	foreignSessionLog *rate.Limiter
 
 	requestMemory, refusalCount, handshakeCount, resumptionCount atomic.Int64
+	// serverBulkMemory is the part of requestMemory in that class.
+	serverBulkMemory atomic.Int64
 
 	mutex       sync.Mutex
 	listeners   []net.Listener

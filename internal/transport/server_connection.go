@@ -170,29 +170,6 @@ func (c *serverConnection) recordMessage(event TapEvent) {
 	c.server.recordMessage(event)
 }
 
-// reserveMemory charges size bytes to the connection and the server. Bulk and Background requests may use
-// 6/8 of either limit and lab clients 7/8, so that Raft and heartbeats still pass under overload.
-func (c *serverConnection) reserveMemory(size int64, priority Priority) error {
-	limit := c.server.options.MaxRequestMemory
-	if priority != Interactive {
-		limit = limit / 8 * 6
-	} else if !c.peer.Load().IsServer() {
-		limit = limit / 8 * 7
-	}
-	connectionSize, serverSize := c.requestMemory.Add(size), c.server.requestMemory.Add(size)
-	if connectionSize > limit/4 || serverSize > limit {
-		c.releaseMemory(size)
-		c.server.refusalCount.Add(1)
-		return errOverloaded
-	}
-	return nil
-}
-
-func (c *serverConnection) releaseMemory(size int64) {
-	c.requestMemory.Add(-size)
-	c.server.requestMemory.Add(-size)
-}
-
 func getRequestSize(frame *frameHeader) int64 { return int64(requestOverhead + frame.getPayloadSize()) }
 
 func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
@@ -218,7 +195,9 @@ func (c *serverConnection) admitMessage(frame *frameHeader) (bool, error) {
 	return false, nil
 }
 
-func (c *serverConnection) abortMessage(frame *frameHeader) { c.releaseMemory(getRequestSize(frame)) }
+func (c *serverConnection) abortMessage(frame *frameHeader) {
+	c.releaseMemory(getRequestSize(frame), frame.priority)
+}
 
 func (c *serverConnection) handleControl(frame *frameHeader) {
 	switch frame.kind {

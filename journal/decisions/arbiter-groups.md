@@ -126,5 +126,5 @@ An independent tester (a model) broke the first version in three ways, on proces
 - A hypervisor that stops every clock of a quorum is undetectable. Restart such voters.
 - The arbiters change only while a quorum of both sets answers. Until then a draining group still counts, and its drain says so.
 - With 30 to 44 arbiters, a lease that has ended may not return until more servers run.
-- A voter that is two records behind, and renews without a gap, counts a server that has forgotten the newer record. Lemma 1 has no margin for that, and the model leaves it out.
+- Lemma 1 needs servers that have not forgotten the newer record while an older lease lasts. [A second census](../bugs/catalog/lease-outlives-arbiter-record.md) now ensures that; the model leaves it out.
 - One lying server can only withhold its own answer. Two can report a false record of at least 5 groups, which matters only together with a partition and a confirmed recovery.

@@ -1,13 +1,17 @@
 package catalog_test
 
 import (
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/config"
@@ -45,5 +49,46 @@ func TestFullClusterReplacesADeadVoterIfTheCatalogFits(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		killGroupPlusTwoVoters(t, cluster, dead)
 		clienttest.RequireObjects(t, client, objects)
+	})
+}
+
+// smallDiskFS reports a disk of totalBytes.
+type smallDiskFS struct {
+	vfs.FS
+	totalBytes uint64
+}
+
+func (f smallDiskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := f.FS.GetDiskUsage(path)
+	availableBytes := min(usage.AvailBytes, f.totalBytes)
+	return vfs.DiskUsage{AvailBytes: availableBytes, TotalBytes: f.totalBytes, UsedBytes: f.totalBytes - availableBytes}, err
+}
+
+// A voter of this catalog needs more than 5% of a disk.
+func TestFullClusterWithALargeCatalogReplacesADeadVoterAtDefaultSettings(t *testing.T) {
+	const diskBytes, keyLength, deleteMarkerCount = 512 << 20, 900, 4000
+	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
+		options.FS = smallDiskFS{options.FS, diskBytes}
+	}}
+	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		versioning := catalog.ConfigureBucketRequest{Name: bucket, Versioning: new(catalog.VersioningEnabled)}
+		require.NoError(t, cluster.Session.Catalog.ConfigureBucket(t.Context(), versioning))
+		deletions := make([]coset.Deletion, deleteMarkerCount)
+		for index := range deletions {
+			deletions[index].Key = hex.EncodeToString(clienttest.GenerateData(fmt.Sprint(index), keyLength/2))
+		}
+		client := clienttest.Open(t, cluster, coset.Options{})
+		for batch := range slices.Chunk(deletions, catalog.MaxListLimit) {
+			_, err := client.DeleteObjects(t.Context(), bucket, batch)
+			require.NoError(t, err)
+		}
+		time.Sleep(15 * time.Second)
+		for _, id := range cluster.GetConfig().ListServers() {
+			cluster.SetFreeBytes(cluster.GetServer(id).Store.GetMonitor().GetSpace().ReservedBytes-1, id.String())
+		}
+		time.Sleep(3 * time.Second)
+		dead := findFollower(t, cluster)
+		cluster.Kill(dead.String())
+		cluster.WaitUntil(10*time.Second, "the dead voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), dead) })
 	})
 }

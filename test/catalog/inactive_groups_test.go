@@ -16,6 +16,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/consensus/recoveryplan"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
 	"github.com/tinmoor/coset/internal/topology"
@@ -118,8 +119,10 @@ func TestArbitersFollowInstalledAndDrainedGroups(t *testing.T) {
 		}
 		startAtConfiguredAddresses(t, cluster, addGroups(t, cluster, 7)[:15+2])
 		waitForArbiters(0, 1, 2, 3, 4, 5)
+		startTime := time.Now()
 		require.NoError(t, cluster.Session.Catalog.SetGroupState(t.Context(), 0, topology.GroupDraining))
 		waitForArbiters(1, 2, 3, 4, 5)
+		require.Greater(t, time.Since(startTime), recoveryplan.LeaseExpiryDelay, "the leases under the previous arbiters must end first")
 	})
 }
 

@@ -53,6 +53,31 @@ func TestFollowerRenewsTheLeaseWhileTheLeaderReachesOnlyVoters(t *testing.T) {
 	})
 }
 
+func TestSecondFollowerRenewsTheLeaseWhileTheFirstReachesOnlyVoters(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		others := slices.DeleteFunc(clustertest.FormatTargets(cluster.GetConfig().ListServers()...), func(name string) bool { return slices.Contains(voters, name) })
+		cluster.DropTraffic(clustertest.FormatTargets(cluster.WaitForLeader(), findFollower(t, cluster)), others)
+		time.Sleep(20 * time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := cluster.Session.Catalog.Lookup(ctx, bucket, "key")
+		require.NoError(t, err)
+	})
+}
+
+// Such voters cannot know whether the catalog has revoked a lab since.
+func TestRestartedServerTakesNoMapFromVotersWithoutALease(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		restarted := topology.ServerID{Group: (cluster.WaitForLeader().Group + 1) % 5, Slot: 3}
+		cluster.Partition(restarted.Group.String())
+		cluster.Kill(restarted.String())
+		time.Sleep(11 * time.Second)
+		cluster.Launch(restarted.String())
+		time.Sleep(10 * time.Second)
+		require.Nil(t, cluster.GetServer(restarted).Catalog.GetCachedMap())
+	})
+}
+
 func TestAdviceNamesTheServersWhenOnlyTheLeaseIsMissing(t *testing.T) {
 	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
 		cluster.Kill("z1")

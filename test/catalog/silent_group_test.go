@@ -100,7 +100,7 @@ func TestIsolatedCoordinatorInTheLeadersGroupIsReplaced(t *testing.T) {
 }
 
 // With 5 groups the leader's group has a second voter, so the reports of its isolated coordinator succeed.
-func TestIsolatedCoordinatorBesideTwoVotersOnlyDelaysRepair(t *testing.T) {
+func TestIsolatedCoordinatorBesideTwoVotersIsReplaced(t *testing.T) {
 	runWithFixture(t, 5, topology.Timing{}, func(t *testing.T, f *fixture) {
 		f.putObjects("key")
 		f.WaitUntilHealthy()
@@ -112,10 +112,11 @@ func TestIsolatedCoordinatorBesideTwoVotersOnlyDelaysRepair(t *testing.T) {
 		f.Wipe(wiped...)
 		f.Start(wiped...)
 		hasBothShares := func() bool { return f.countHeldShares(wiped...) == 2 }
-		require.False(t, clustertest.PollUntil(30*time.Second, hasBothShares), "docs/consensus.md states this delay as a limit")
-		require.False(t, f.FetchReport().Healthy)
+		isRebuiltWithoutOutage := func() bool {
+			require.GreaterOrEqual(t, f.fetchMap().FindGroup(group).CountUpServers(), 14, "new files would get a lower dimension")
+			return hasBothShares()
+		}
+		f.WaitUntil(time.Minute, "the next coordinator rebuilds both shares", isRebuiltWithoutOutage)
 		f.requireContents()
-		f.Kill(topology.ServerID{Group: group}.String())
-		f.waitUntil("the next coordinator rebuilds both shares", hasBothShares)
 	})
 }

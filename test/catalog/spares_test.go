@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"path"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/backup"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -76,5 +78,22 @@ func TestRestoredVotersGetTheirSlotsBackFromSpares(t *testing.T) {
 		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
 		f.requireContents()
 		require.Contains(t, f.runCommand(4, "admin", "list-unreadable"), "lost keys: 1;", "five standbys cannot have rank k")
+	})
+}
+
+// No server can become a voter, so the dead one stays. Its return must then restore the quorum.
+func TestSpareTakesNoSlotOfAVoter(t *testing.T) {
+	options := clustertest.Options{SpareCount: 1, Timing: topology.Timing{GracePeriod: 5 * time.Second}}
+	runWithFirewall(t, options, func(t *testing.T, f *fixture, _ *firewall) {
+		f.putObjects("key")
+		voters, dead := listVoters(t, f.Cluster), findFollower(t, f.Cluster)
+		candidates := slices.DeleteFunc(f.GetConfig().ListServers(), func(server topology.ServerID) bool { return slices.Contains(voters, server) })
+		f.SetDiskFault(memdisk.Fault{PathContains: "/catalog/", Err: syscall.EACCES}, clustertest.FormatTargets(candidates...)...)
+		f.Kill(dead.String())
+		time.Sleep(15 * time.Second)
+		others := slices.DeleteFunc(voters, func(voter topology.ServerID) bool { return voter.Group == dead.Group })
+		f.Kill(clustertest.FormatTargets(others[:4]...)...)
+		f.Launch(dead.String())
+		require.NoError(t, f.client.CreateBucket(t.Context(), "other", coset.BucketOptions{}))
 	})
 }

@@ -156,3 +156,28 @@ func TestColdStartWithAGroupRolledBackNeverServesAnOldVersion(t *testing.T) {
 		clienttest.RequireData(t, client, "key", []byte("new"))
 	})
 }
+
+func TestNewClientFindsTheCatalogAtOnceAfterItsInitialVotersHaveLostPower(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		for _, batch := range [][]int{{0, 2, 4, 6}, {1, 3, 5, 7}, {8, 9}} {
+			for _, index := range batch {
+				cluster.CutPower(voters[index])
+			}
+			putKey(t, cluster, "new")
+		}
+		session := cluster.NewLab(clustertest.LabOptions{Name: "operator"}).OpenSession()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		_, err := session.Catalog.GetStatus(ctx)
+		require.NoError(t, err)
+	})
+}
+
+func TestInvitedServerIsNotItsOwnConfirmation(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, voters []string) {
+		cluster.Partition(voters[:2]...)
+		pair := cluster.ResolveTargets(voters[:2]...)
+		invited := cluster.GetServer(pair[0])
+		require.ErrorContains(t, invited.Catalog.GetLineage().ConfirmVoter(t.Context(), invited.TransportClient, pair[1]), "is not confirmed")
+	})
+}

@@ -15,6 +15,9 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
+	"github.com/tinmoor/coset/internal/topology"
 )
 
 func listChanges(t testing.TB, client *coset.Client, bucket, prefix string, after coset.Cursor) coset.ChangePage {
@@ -147,6 +150,40 @@ func TestWatchersAddNoLogEntriesAndSurviveLostVoters(t *testing.T) {
 		writeAndAwait("healed", time.Second)
 		for _, changes := range streams {
 			require.Empty(t, changes)
+		}
+	})
+}
+
+// The watches are twice as many as the request memory of their voters holds.
+func TestWatchesBeyondTheMemoryOfTheVotersAreOnlyDelayed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes CPU-minutes under the race detector")
+	}
+	t.Parallel()
+	const memoryLimit, clientCount, watchCount = 16 << 20, 12, 3000
+	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
+		settings.MemoryLimit = memoryLimit
+	}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		writer := openClient(t, cluster, coset.Options{})
+		cursor := listChanges(t, writer, bucket, "", "").Next
+		var streams []<-chan coset.Change
+		for range clientCount {
+			client := openClient(t, cluster, coset.Options{})
+			for range watchCount / clientCount {
+				changes, stop := startWatcher(t, client, "watched/", cursor)
+				defer stop()
+				streams = append(streams, changes)
+				time.Sleep(time.Millisecond)
+			}
+		}
+		for _, voter := range cluster.GetConfig().InitialVoters {
+			require.Less(t, cluster.GetServer(voter).TransportServer.GetStats().RequestMemory, int64(memoryLimit/2))
+		}
+		require.True(t, cluster.FetchReport().Healthy)
+		info := putData(t, writer, "watched/key", []byte("data"))
+		for _, changes := range streams {
+			requireNextChange(t, changes, info, time.Minute)
 		}
 	})
 }

@@ -31,6 +31,8 @@ const (
 	suspectTimeout = 100 * time.Millisecond
 	// fallbackServerCount is the number of random servers that each round asks for the map after the voters.
 	fallbackServerCount = 4
+	// lineageSearchDelay is how long a call fails to connect to the voters before it asks other servers for newer ones.
+	lineageSearchDelay = 500 * time.Millisecond
 	// leaderCheckInterval is the number of rounds in which a call asks the other voters once, while the leader is overloaded.
 	leaderCheckInterval = 4
 	// searchRoundCount is the number of failed rounds, longer than an election, after which a call stops
@@ -131,6 +133,8 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	var backoff wait.Backoff
+	var searchDone <-chan struct{}
+	startTime, initialVoters := time.Now(), c.client.getVoters()
 	c.pacer = attemptPacer{silenceStart: time.Now()}
 	c.candidates = slices.Concat(c.candidates, c.client.listCandidates(c.route))
 	for startCount := c.countMissingAttempts(); ctx.Err() == nil; {
@@ -155,7 +159,17 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 			} else if c.query != nil && result.isAnswer() {
 				startCount = c.countMissingAttempts()
 			}
+		case <-searchDone:
+			searchDone = nil
+			if voters := c.client.getVoters(); !slices.Equal(voters, initialVoters) {
+				initialVoters = voters
+				c.candidates = c.client.listCandidates(c.route)
+				c.pacer = attemptPacer{silenceStart: time.Now()}
+			}
 		case <-timer.C:
+			if searchDone == nil && time.Since(startTime) >= lineageSearchDelay && c.isWithoutConnection() {
+				searchDone = c.client.startLineageSearch()
+			}
 			if isRoundOver {
 				// The refresh also asks servers that are no voters, so it detects a rejected certificate while the voters are down.
 				if err := c.refresh.getError(); !c.hasReply && errors.Is(err, errcode.ErrPermission) {
@@ -167,6 +181,12 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 		}
 	}
 	return nil, addContextError(ctx, cmp.Or(c.blockedErr, newUnreachableError(c.lastErr)))
+}
+
+// isWithoutConnection reports whether the call has got no reply, and all of its attempts still wait for their dial.
+func (c *call[Request, Value]) isWithoutConnection() bool {
+	isConnected := func(server topology.ServerID) bool { return c.client.transport.GetLoad(server).IsConnected }
+	return !c.hasReply && len(c.pending) > 0 && !slices.ContainsFunc(c.pending, isConnected)
 }
 
 // countMissingAttempts returns the number of attempts to start at once.
@@ -399,14 +419,21 @@ func (c *Client) listCandidates(route route) []topology.ServerID {
 		candidates = c.listVotersNearestFirst()
 	}
 	if route == toAnyServer {
-		// One of them changes each second, so that an outage does not connect every server to every other.
-		for index := range uint64(fallbackServerCount) {
-			if server := c.drawServer(uint64(time.Since(c.createdAt)/time.Second) + index); !slices.Contains(candidates, server) {
+		for _, server := range c.drawFallbackServers() {
+			if !slices.Contains(candidates, server) {
 				candidates = append(candidates, server)
 			}
 		}
 	}
 	return candidates
+}
+
+// drawFallbackServers replaces one of its servers each second, so that an outage does not connect every server to every other.
+func (c *Client) drawFallbackServers() (servers []topology.ServerID) {
+	for index := range uint64(fallbackServerCount) {
+		servers = append(servers, c.drawServer(uint64(time.Since(c.createdAt)/time.Second)+index))
+	}
+	return servers
 }
 
 // drawServer returns a pseudorandom server that depends only on the client, the configuration and seed.

@@ -3,10 +3,12 @@ package catalogclient
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -18,6 +20,8 @@ const (
 	maxFollowerLag = 400 * time.Millisecond
 	// failedPollDelay limits the rate of a watch whose polls fail.
 	failedPollDelay = 500 * time.Millisecond
+	// A watch for which the voters have no room pauses for 1 to 3 times minRefusedPollDelay.
+	minRefusedPollDelay = changelog.MaxWait / 4
 )
 
 // ListChanges returns a page on which two voters agree. Unless it is truncated, it has every change from before the call.
@@ -32,18 +36,29 @@ func (c *Client) ListChanges(ctx context.Context, request changelog.Request) (*c
 }
 
 // AwaitChanges waits for a page that is not empty, or for about changelog.MaxWait. The leader gets no request. It returns nil if
-// the followers do not decide, or report a gap or a refusal; ListChanges then does.
+// the followers do not decide, or report a gap or a refusal; ListChanges then does. If they have no room for the watch,
+// it returns an empty page after a pause.
 func (c *Client) AwaitChanges(ctx context.Context, request changelog.Request) *changelog.Page {
 	pollContext, cancel := context.WithTimeout(c.startQuery(ctx), changelog.MaxWait+attemptTimeout/2)
 	defer cancel()
 	voters, startTime := c.selectPolledVoters(), time.Now()
-	answers := make(chan *changelog.Page, len(voters))
+	answers := make(chan pollAnswer, len(voters))
 	for _, voter := range voters {
 		go func() { answers <- c.pollVoter(pollContext, voter, &changelog.AwaitRequest{Request: request}) }()
 	}
 	var pages []*changelog.Page
+	overloadedCount := 0
 	for range voters {
-		page := <-answers
+		answer := <-answers
+		if answer.isOverloaded {
+			overloadedCount++
+		}
+		// One such refusal may be a lie that hides a gap.
+		if overloadedCount == agreeingVoterCount {
+			cancel()
+			return pauseWatch(ctx, *request.After)
+		}
+		page := answer.page
 		if page == nil || page.Next.Sequence < request.After.Sequence && !page.HasGap {
 			continue
 		}
@@ -75,15 +90,28 @@ func (c *Client) selectPolledVoters() []topology.ServerID {
 	return selected[:min(len(selected), polledVoterCount)]
 }
 
-// pollVoter returns nil after any failure.
-func (c *Client) pollVoter(ctx context.Context, voter topology.ServerID, request *changelog.AwaitRequest) *changelog.Page {
+// pauseWatch returns a page without changes after a random delay, or nil if ctx ends first.
+func pauseWatch(ctx context.Context, cursor changelog.Cursor) *changelog.Page {
+	if wait.Sleep(ctx, minRefusedPollDelay+rand.N(2*minRefusedPollDelay)) != nil {
+		return nil
+	}
+	return &changelog.Page{Next: cursor}
+}
+
+// pollAnswer has no page after any failure.
+type pollAnswer struct {
+	page         *changelog.Page
+	isOverloaded bool
+}
+
+func (c *Client) pollVoter(ctx context.Context, voter topology.ServerID, request *changelog.AwaitRequest) pollAnswer {
 	reply, err := newCall(c, changelog.AwaitEndpoint, request, toAnyVoter).sendRequest(ctx, ctx, voter, request)
 	if err != nil {
-		return nil
+		return pollAnswer{isOverloaded: errcode.GetCode(err) == errcode.Overloaded}
 	}
 	c.observeMapVersion(reply.MapVersion)
 	c.storeLeader(reply.Leader)
-	return reply.Value
+	return pollAnswer{page: reply.Value}
 }
 
 // findAgreedChanges returns the furthest page that another of pages continues, or nil.

@@ -39,6 +39,8 @@ type Client struct {
 	// mutex serializes changes of clusterMap, refresh and ticket.
 	mutex   sync.Mutex
 	refresh *mapRefresh // the background refresh in progress, or nil
+	// lineageSearch is the result of startLineageSearch, or nil unless that runs.
+	lineageSearch chan struct{}
 	// hasRefreshTimedOut describes the last refresh.
 	hasRefreshTimedOut bool
 	ticket             catalog.Ticket

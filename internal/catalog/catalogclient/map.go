@@ -252,3 +252,23 @@ func (c *Client) startRefresh(minimumVersion uint64) *mapRefresh {
 	}()
 	return refresh
 }
+
+// startLineageSearch asks random servers for a newer lineage, unless it is doing so already. The result is closed when that has ended.
+// Voters that have lost power refuse no connection, so a round over them would take seconds.
+func (c *Client) startLineageSearch() <-chan struct{} {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.lineageSearch != nil {
+		return c.lineageSearch
+	}
+	done := make(chan struct{})
+	c.lineageSearch = done
+	go func() {
+		c.lineage.AskServers(context.Background(), c.transport, c.drawFallbackServers(), agreeingVoterCount)
+		c.mutex.Lock()
+		c.lineageSearch = nil
+		c.mutex.Unlock()
+		close(done)
+	}()
+	return done
+}

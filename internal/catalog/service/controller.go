@@ -51,7 +51,7 @@ type controller struct {
 	// expectedChanges is replaced, never modified.
 	expectedChanges []*commands.PlacementChange
 
-	lastTickAt                                   time.Duration
+	lastTickAt, voterBytesMeasuredAt             time.Duration
 	hasBacklog                                   bool
 	offeredConfigSerial, offeredRevocationDigest uint64
 	formatVersion                                int
@@ -196,11 +196,11 @@ func (c *controller) listVoters(status *consensus.Status) (voters []topology.Ser
 }
 
 func (c *controller) planServerUpdate(clusterMap *topology.Map, status *consensus.Status) *commands.ServerUpdate {
-	update := &commands.ServerUpdate{Groups: c.findSilentGroups(clusterMap)}
+	update := &commands.ServerUpdate{Groups: c.findSilentGroups(clusterMap), VoterBytes: c.planVoterBytes(clusterMap)}
 	if voters, isSigned := c.listVoters(status); isSigned && !slices.Equal(voters, clusterMap.Voters) {
 		update.Voters = voters
 	}
-	if len(update.Groups) == 0 && update.Voters == nil {
+	if len(update.Groups) == 0 && update.Voters == nil && update.VoterBytes == 0 {
 		return nil
 	}
 	return update

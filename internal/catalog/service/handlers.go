@@ -26,7 +26,7 @@ func (s *Service) registerHandlers() {
 	s.registerPartPages()
 	s.registerRecentReplacement()
 	registerHandler(s, catalog.ReportGroupEndpoint, s.handleGroupReport)
-	registerHandler(s, catalog.ReportStandbyEndpoint, s.handleStandbyReport)
+	s.registerStandbyReports()
 	registerHandler(s, catalog.StatusEndpoint, s.handleStatus)
 	registerHandler(s, catalog.StartBackupEndpoint, s.handleStartBackup)
 	registerHandler(s, catalog.MarkBackupEndpoint, s.handleMarkBackup)
@@ -43,7 +43,8 @@ func (s *Service) registerHandlers() {
 
 func (s *Service) handleMap(_ context.Context, _ *identity.Peer, request *catalog.MapRequest) (*catalog.MapResponse, error) {
 	ownMap := s.getOwnMap()
-	if s.host.IsSupersededBy(request.KnownLineage) {
+	// Without a lease, a recovery may have replaced this catalog, and its configuration may lack a revocation.
+	if s.host.IsSupersededBy(request.KnownLineage) || s.host.CheckLease() != nil {
 		ownMap = nil
 	}
 	clusterMap := cmp.Or(ownMap, s.options.Catalog.GetCachedMap())

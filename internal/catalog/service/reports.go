@@ -63,6 +63,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	update, err := s.makeGroupUpdate(report.Group, expectedChanges)
 	if err == nil {
 		update.DiskServiceTime, update.Rebuild, update.ReturningSlots = serviceTime, rebuild, leader.listReturningSlots(summary, report.Group)
+		update.UnansweredSlots = leader.listUnansweredSlots(report.Group)
 	}
 	return update, err
 }
@@ -175,6 +176,15 @@ func (c *controller) findSilentGroups(clusterMap *topology.Map) map[topology.Gro
 // isUnreachable reports whether every server of group has failed to answer this server, which calls them all for its lease.
 func (c *controller) isUnreachable(group topology.GroupID) bool {
 	return !slices.ContainsFunc(c.service.options.Credentials.GetConfig().ListGroupServers(group), c.isReachable)
+}
+
+func (c *controller) listUnansweredSlots(group topology.GroupID) (slots []uint8) {
+	for _, server := range c.service.options.Credentials.GetConfig().ListGroupServers(group) {
+		if !c.isReachable(server) {
+			slots = append(slots, server.Slot)
+		}
+	}
+	return slots
 }
 
 // isReachable reports whether server has answered the last call of this server, or has only just got it.

@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -9,9 +10,11 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 // The leader decides which machine serves a slot, but only among those that have shown that share index in their handshake.
@@ -27,6 +30,19 @@ type standby struct {
 	unreadableSince *time.Duration
 	// nextTurnAt is the earliest time at which a machine that has lost its slot for an unreadable segment can get it back for another.
 	nextTurnAt time.Duration
+}
+
+// registerStandbyReports makes the leader refuse a machine that accepts no connection, which would take a slot and not serve it.
+func (s *Service) registerStandbyReports() {
+	serve := newReplyHandler(s, s.admission.requestEntry, catalog.ReportStandbyEndpoint, s.handleStandbyReport)
+	s.options.Server.Handle(catalog.ReportStandbyEndpoint.Method, func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		if request.Peer.IsServer() && s.controller.Load() != nil {
+			if err := request.CheckOrigin(ctx); err != nil {
+				return transport.Response{}, errcode.New(errcode.Unavailable, "the leader cannot connect to %s: %v", request.Peer.GetMachine(), err)
+			}
+		}
+		return serve(ctx, request)
+	})
 }
 
 func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, report *catalog.StandbyReport) (*catalog.StandbyUpdate, error) {
@@ -105,6 +121,7 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	update *catalog.GroupUpdate,
 ) *commands.HolderChange {
 	server, machine, holder := peer.Server, peer.GetMachine(), summary.Map.GetHolder(peer.Server)
+	isVoter := slices.ContainsFunc(c.service.host.GetBriefStatus().Membership.ListMembers(), func(member quorum.MemberID) bool { return member.GetServer() == server })
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// The record of a new holder keeps the free spares from its slot until that is up.
@@ -124,6 +141,11 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	}
 	if holder == machine || summary.Map.GetServer(server).Up {
 		record.sequences = nil
+		return nil
+	}
+	// Raft's messages go to the holder, so the primary could not restore a quorum if it returned.
+	if isVoter && machine.IsSpare() {
+		record.Problem = fmt.Sprintf("%s is still a catalog voter, and must first be replaced as that", server)
 		return nil
 	}
 	// No commit counts a spare that is down. Under another map version it may have been up, so sequences would omit those commits.

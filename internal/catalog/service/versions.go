@@ -108,6 +108,7 @@ func (s *Service) runExpiry(ctx context.Context) {
 // newChangeFeed precedes the start of the voter, which wakes the result's waiters.
 func (s *Service) newChangeFeed() *changefeed.Feed {
 	return changefeed.New(changefeed.Options{
+		RequestCapacity: s.options.Server.GetRequestCapacity(),
 		Check: func(ctx context.Context, check func(*grantaccess.Decision) error) error {
 			return s.grants.Check(ctx, check)
 		},
@@ -123,7 +124,7 @@ func (s *Service) registerChangeQueries() {
 		func(view *queries.View, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
 			return changefeed.ReadPage(s.grants.NewDecision(view), peer, request)
 		})
-	// A watch would hold its slot for the whole long poll.
+	// A watch would hold its slot for the whole long poll, so the feed has its own bounds.
 	registerInQueue(s, entryQueues{}, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
 		if s.controller.Load() != nil {
 			return nil, errNotServing

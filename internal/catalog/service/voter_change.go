@@ -31,6 +31,10 @@ const (
 	// maxAccumulatedDelay, and are forgotten delayDecayDivisor times as slowly.
 	maxAccumulatedDelay = 2 * urgentReplacementDelay
 	delayDecayDivisor   = 4
+	// voterBytesInterval is the time between two measurements of the catalog's size.
+	voterBytesInterval = 10 * time.Second
+	// minPublishedTableBytes is the size of the catalog's tables below which the servers reserve no space for them.
+	minPublishedTableBytes = 8 << 20
 	// maxReportAge is the age of its last report up to which a group is given new voters.
 	maxReportAge = catalog.GroupReportInterval * 3 / 2
 )
@@ -212,14 +216,30 @@ func (c *controller) isReporting(group topology.GroupID) bool {
 
 // newRoomCheck returns voterPlanner.hasRoom for one step.
 func (c *controller) newRoomCheck() func(topology.ServerID) bool {
-	estimateBytes := sync.OnceValues(c.service.host.EstimateMemberBytes)
+	estimateBytes := sync.OnceValues(c.service.host.EstimateMemberSize)
 	return func(server topology.ServerID) bool {
-		memberBytes, err := estimateBytes()
+		size, err := estimateBytes()
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		report := c.reports[server.Group]
-		return err == nil && report != nil && report.Members[server.Slot].SpareReserveBytes >= memberBytes
+		return err == nil && report != nil && report.Members[server.Slot].SpareReserveBytes >= size.TotalBytes
 	}
+}
+
+// planVoterBytes returns a new topology.Map.VoterBytes once the catalog has grown by an eighth or shrunk by half, and otherwise 0.
+// The servers' default reserve follows it, so that a full server can still become a voter.
+func (c *controller) planVoterBytes(clusterMap *topology.Map) int64 {
+	if !clusterMap.HasFormat6() || c.now-c.voterBytesMeasuredAt < voterBytesInterval {
+		return 0
+	}
+	c.voterBytesMeasuredAt = c.now
+	size, err := c.service.host.EstimateMemberSize()
+	published := clusterMap.VoterBytes
+	hasGrown := size.TableBytes >= minPublishedTableBytes && size.TotalBytes > published+published/8
+	if err != nil || !hasGrown && size.TotalBytes >= published/2 {
+		return 0
+	}
+	return size.TotalBytes
 }
 
 // needsVoterMargin reports whether command waits for a change of the voters. A put does. The other mutations of clients do

@@ -11,7 +11,7 @@ The leader now finds silent groups in its own state, because its cached map depe
 
 **Cost.** The map shows that group as down for some seconds. With 5 groups, such a coordinator reaches two voters and still keeps its role.
 
-**Open.** It then runs no global repair (`TestIsolatedCoordinatorBesideTwoVotersOnlyDelaysRepair`). That breaks no promise: a partition may delay repair, reads stay right, and `doctor` reports the stall.
+**Open until [the checks by witnesses](unreachable-server-counts-as-up.md) replaced this fix.** It then ran no global repair. That breaks no promise: a partition may delay repair, reads stay right, and `doctor` reports the stall.
 Extending the fix was rejected. With 5 groups, the seconds for which the map shows the group as down would lower the dimension of new files.
 
 **Test.** `TestIsolatedCoordinatorInTheLeadersGroupIsReplaced`

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"hash/maphash"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -20,13 +19,18 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
-	// maxWaiterCount is the number of requests that a voter holds at most.
-	maxWaiterCount = 65_536
+	// A request that gets no waiter slot is only read. These bound such requests.
+	pollSlotCount      = 32
+	maxPollWaiterCount = 224
+	maxPollWait        = time.Second
+	// auditedWatchCount is the number of watches whose last audit record a voter remembers.
+	auditedWatchCount = 65_536
 	// maxScannedCount bounds the work for a page of a prefix with few changes.
 	maxScannedCount = 10_000
 	// auditInterval is how often a voter records a watch that goes on.
@@ -42,6 +46,8 @@ var errGap = errors.New("the log lacks the cursor")
 
 // Options connects a Feed to its voter.
 type Options struct {
+	// RequestCapacity is the number of requests that the voter's request memory holds.
+	RequestCapacity int
 	// Check is grantaccess.Voter.Check.
 	Check func(context.Context, func(*grantaccess.Decision) error) error
 	// Admit waits for a slot of the voter's queries.
@@ -53,9 +59,10 @@ type Options struct {
 // Feed is safe for concurrent use.
 type Feed struct {
 	Options
-	signals     [signalCount]wait.Broadcast
-	waiterCount atomic.Int64
-	auditTimes  *lru.Cache[watch, time.Time]
+	signals    [signalCount]wait.Broadcast
+	waiters    waiterSlots
+	polls      *fairqueue.Queue
+	auditTimes *lru.Cache[watch, time.Time]
 }
 
 // watch is what an audit record says.
@@ -63,8 +70,12 @@ type watch struct{ caller, bucket, prefix string }
 
 // New returns a Feed.
 func New(options Options) *Feed {
-	auditTimes, _ := lru.New[watch, time.Time](maxWaiterCount) // Fails only for a size below 1.
-	return &Feed{Options: options, auditTimes: auditTimes}
+	auditTimes, _ := lru.New[watch, time.Time](auditedWatchCount) // Fails only for a size below 1.
+	return &Feed{
+		Options: options, auditTimes: auditTimes,
+		waiters: waiterSlots{slotCount: options.RequestCapacity / waiterMemoryDivisor, labCounts: map[string]int{}},
+		polls:   fairqueue.NewBounded("the catalog", "watches", pollSlotCount, maxPollWaiterCount),
+	}
 }
 
 func (f *Feed) findSignal(bucket string) *wait.Broadcast {
@@ -80,18 +91,15 @@ func (f *Feed) WakeWaiters(buckets []string) {
 
 // AwaitChanges serves changelog.AwaitEndpoint. It checks the caller's grants again for every read.
 func (f *Feed) AwaitChanges(ctx context.Context, peer *identity.Peer, request changelog.Request) (*changelog.Page, error) {
-	defer f.waiterCount.Add(-1)
-	if f.waiterCount.Add(1) > maxWaiterCount {
-		return nil, errcode.New(errcode.Overloaded, "%d watchers wait at this voter", maxWaiterCount)
+	if !f.waiters.tryAcquire(peer.Name) {
+		return f.pollChanges(ctx, peer, &request)
 	}
+	defer f.waiters.release(peer.Name)
 	timer := time.NewTimer(changelog.MaxWait)
 	defer timer.Stop()
 	for {
 		changed := f.findSignal(request.Bucket).Watch()
-		page, err := f.readOwnState(ctx, peer, &request)
-		if err == nil {
-			err = f.recordWatch(ctx, peer, &request)
-		}
+		page, err := f.readAuditedPage(ctx, peer, &request)
 		if err != nil || !page.IsEmpty() {
 			return page, err
 		}
@@ -104,6 +112,29 @@ func (f *Feed) AwaitChanges(ctx context.Context, peer *identity.Peer, request ch
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// pollChanges serves a request for which the voter has no waiter slot. It refuses if the request would have to wait, so such a
+// watcher still gets every change, after the pause that its client then makes.
+func (f *Feed) pollChanges(ctx context.Context, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
+	release, err := f.polls.Acquire(ctx, peer.Name, maxPollWait)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	page, err := f.readAuditedPage(ctx, peer, request)
+	if err == nil && page.IsEmpty() {
+		return nil, errcode.New(errcode.Overloaded, "the %d slots for watches at this voter are taken; raise its memory_limit", f.waiters.slotCount)
+	}
+	return page, err
+}
+
+func (f *Feed) readAuditedPage(ctx context.Context, peer *identity.Peer, request *changelog.Request) (*changelog.Page, error) {
+	page, err := f.readOwnState(ctx, peer, request)
+	if err != nil {
+		return nil, err
+	}
+	return page, f.recordWatch(ctx, peer, request)
 }
 
 func (f *Feed) readOwnState(ctx context.Context, peer *identity.Peer, request *changelog.Request) (page *changelog.Page, err error) {

@@ -77,6 +77,9 @@ func (t *Rules) AddFirstArbiters() {
 }
 
 func (t *Rules) UpdateServers(update *commands.ServerUpdate) {
+	if t.HasFormat6() && update.VoterBytes > 0 && update.VoterBytes != t.Cluster.Map.VoterBytes {
+		t.EditCluster().Map.VoterBytes = update.VoterBytes
+	}
 	if update.Voters != nil && !slices.Equal(update.Voters, t.Cluster.Map.Voters) {
 		t.recordFormerVoters(update.Voters)
 		t.EditCluster().Map.Voters = update.Voters

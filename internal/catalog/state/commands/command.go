@@ -111,6 +111,8 @@ type ServerUpdate struct {
 	Voters []topology.ServerID
 	// Spares is that of the report, if Groups has one group.
 	Spares map[uint8]topology.ServerID `cbor:",omitempty"`
+	// VoterBytes, unless 0, is the new topology.Map.VoterBytes. It needs format 6.
+	VoterBytes int64 `cbor:",omitempty"`
 }
 
 // HolderChange makes Machine, with Disk, serve as Server in place of PreviousMachine.

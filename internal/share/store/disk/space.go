@@ -1,7 +1,6 @@
 package disk
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -12,6 +11,9 @@ const (
 	// The default reserve is 1/defaultReserveDivisor of the disk, and at most maxDefaultReserve bytes.
 	defaultReserveDivisor = 20
 	maxDefaultReserve     = 1 << 30
+	// It grows to hold a catalog voter of voterGrowthFactor times the present size, up to 1/maxReserveDivisor of the disk.
+	voterGrowthFactor = 2
+	maxReserveDivisor = 4
 	// A full disk takes client writes again with 1/resumeDivisor of the reserve free beyond the reserve.
 	resumeDivisor = 512
 	// allocationOverhead is added to each reservation, for a partial block at each end.
@@ -35,6 +37,8 @@ const (
 // Space is the last measurement of a disk. Its sizes are 0 if the file system reports none, and then nothing is refused.
 type Space struct {
 	FreeBytes, TotalBytes, ReservedBytes int64
+	// ReclamationBytes is the part of ReservedBytes that a catalog voter must leave free.
+	ReclamationBytes int64
 	// IsFull is set from a refused reservation until enough space is free again.
 	IsFull bool
 }
@@ -51,6 +55,8 @@ type spaceAccount struct {
 	refusedBytes, refusedFreeBytes int64
 	refusedAt                      time.Time
 	exhaustedAt                    time.Time
+	// voterBytes is the argument of SetVoterBytes.
+	voterBytes int64
 }
 
 func (l *spaceAccount) getAvailableBytes() int64 {
@@ -70,6 +76,22 @@ func (m *Monitor) GetSpace() Space {
 	return m.space.Space
 }
 
+// SetVoterBytes sets the space that a new catalog voter needs. From the next measurement on, the default reserve includes it.
+func (m *Monitor) SetVoterBytes(byteCount int64) {
+	m.space.mutex.Lock()
+	defer m.space.mutex.Unlock()
+	m.space.voterBytes = byteCount
+}
+
+func (m *Monitor) computeReserve(totalBytes, voterBytes int64) (reservedBytes, reclamationBytes int64) {
+	if m.options.ReservedSpace != 0 {
+		return m.options.ReservedSpace, m.options.ReservedSpace / 2
+	}
+	baseBytes := min(totalBytes/defaultReserveDivisor, maxDefaultReserve)
+	withVoterBytes := baseBytes/2 + voterGrowthFactor*min(voterBytes, totalBytes)
+	return max(baseBytes, min(withVoterBytes, totalBytes/maxReserveDivisor)), baseBytes / 2
+}
+
 // MeasureSpace reads the free space. If that fails, the previous measurement stands.
 func (m *Monitor) MeasureSpace() {
 	l := &m.space
@@ -84,7 +106,7 @@ func (m *Monitor) MeasureSpace() {
 	if err == nil && number > l.measurementNumber {
 		l.measurementNumber, l.measuredBytes = number, releasedBytes
 		l.FreeBytes, l.TotalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
-		l.ReservedBytes = cmp.Or(m.options.ReservedSpace, min(l.TotalBytes/defaultReserveDivisor, maxDefaultReserve))
+		l.ReservedBytes, l.ReclamationBytes = m.computeReserve(l.TotalBytes, l.voterBytes)
 	}
 	threshold := l.ReservedBytes
 	if wasFull {
