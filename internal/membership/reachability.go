@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +23,8 @@ const (
 	reachabilityInterval = 2 * time.Second
 	// suspicionDelay is how long the leader must fail to reach a server before witnesses are asked. It calls each one every 2 s.
 	suspicionDelay = 3 * time.Second
+	// controlTimeout is well below the lineage.ExchangeTimeout that the suspected servers get.
+	controlTimeout = time.Second
 	// minWitnessCount keeps the fault of one witness from deciding.
 	minWitnessCount = 2
 	// maxReachTargetCount bounds the calls that one request causes.
@@ -60,17 +63,44 @@ func (m *Monitor) handleReach(ctx context.Context, request *transport.Request) (
 	ctx, cancel := context.WithTimeout(ctx, lineage.ExchangeTimeout)
 	defer cancel()
 	caller := request.Peer.Server
-	var isCallerReached bool
-	var originCheck sync.WaitGroup
+	others := removeServer(*targets, caller)
+	var isCallerReached, isControlReached bool
+	var calls sync.WaitGroup
 	if slices.Contains(*targets, caller) {
-		originCheck.Go(func() { isCallerReached = request.CheckOrigin(ctx) == nil })
+		calls.Go(func() { isCallerReached = request.CheckOrigin(ctx) == nil })
 	}
-	reached := m.callServers(ctx, removeServer(*targets, caller))
-	originCheck.Wait()
+	if caller.Group != m.self.Group {
+		calls.Go(func() { isControlReached = m.callControlServer(ctx, caller.Group) })
+	}
+	reached := m.callServers(ctx, others)
+	calls.Wait()
 	if isCallerReached {
 		reached = append(reached, caller)
 	}
+	if caller.Group != m.self.Group && !isControlReached && len(reached) < len(*targets) {
+		return transport.Response{}, errcode.New(errcode.Unavailable, "%s is slow to reach other servers too, so its failures prove nothing", m.self)
+	}
 	return transport.Response{Header: codec.Marshal(reached)}, nil
+}
+
+// callControlServer reports whether a random live server outside excluded answers promptly. The voters are overloaded together,
+// and would otherwise confirm each other's timeouts.
+func (m *Monitor) callControlServer(ctx context.Context, excluded topology.GroupID) bool {
+	clusterMap := m.options.Catalog.GetCachedMap()
+	servers := slices.DeleteFunc(m.options.Credentials.GetConfig().ListServers(), func(server topology.ServerID) bool {
+		return clusterMap == nil || server.Group == excluded || server == m.self || !clusterMap.GetServer(server).Up
+	})
+	// A suspected server needs a new connection too.
+	isConnected := func(server topology.ServerID) bool { return m.options.Client.GetLoad(server).IsConnected }
+	if unconnected := slices.DeleteFunc(slices.Clone(servers), isConnected); len(unconnected) > 0 {
+		servers = unconnected
+	}
+	if len(servers) == 0 {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
+	defer cancel()
+	return len(m.callServers(ctx, []topology.ServerID{servers[rand.IntN(len(servers))]})) > 0
 }
 
 // callServers returns those of servers that answer.

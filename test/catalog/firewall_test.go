@@ -112,6 +112,19 @@ func TestServersStayUpIfOnlyTheLeaderCannotReachThem(t *testing.T) {
 	})
 }
 
+// Overloaded voters are like this: their open connections work, and their handshakes time out.
+func TestServersStayUpIfNoVoterCanOpenAConnection(t *testing.T) {
+	runWithFirewall(t, clustertest.Options{}, func(t *testing.T, f *fixture, wall *firewall) {
+		voters := listVoters(t, f.Cluster)
+		restarted := topology.ServerID{Group: (f.WaitForLeader().Group + 1) % 5, Slot: 5}
+		isBlocked := func(dialer topology.ServerID, _ string) bool { return slices.Contains(voters, dialer) }
+		wall.isBlocked.Store(&isBlocked)
+		f.Kill(restarted.String())
+		f.Launch(restarted.String())
+		f.requireDownServers(restarted.Group)
+	})
+}
+
 func TestPrimaryBehindAFirewallLeavesItsSlotToTheSpare(t *testing.T) {
 	options := clustertest.Options{SpareCount: 1, Timing: topology.Timing{GracePeriod: 5 * time.Second}}
 	runWithFirewall(t, options, func(t *testing.T, f *fixture, wall *firewall) {

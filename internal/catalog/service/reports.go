@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/clusterrules"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
@@ -63,7 +64,7 @@ func (s *Service) handleGroupReport(ctx context.Context, peer *identity.Peer, re
 	update, err := s.makeGroupUpdate(report.Group, expectedChanges)
 	if err == nil {
 		update.DiskServiceTime, update.Rebuild, update.ReturningSlots = serviceTime, rebuild, leader.listReturningSlots(summary, report.Group)
-		update.UnansweredSlots = leader.listUnansweredSlots(report.Group)
+		update.UnansweredSlots = leader.listUnansweredSlots(summary, report.Group)
 	}
 	return update, err
 }
@@ -178,11 +179,21 @@ func (c *controller) isUnreachable(group topology.GroupID) bool {
 	return !slices.ContainsFunc(c.service.options.Credentials.GetConfig().ListGroupServers(group), c.isReachable)
 }
 
-func (c *controller) listUnansweredSlots(group topology.GroupID) (slots []uint8) {
-	for _, server := range c.service.options.Credentials.GetConfig().ListGroupServers(group) {
+// listUnansweredSlots returns nothing if most live servers are unanswered. The cause is then this leader, as under overload, and
+// the checks of all groups would load the voters further.
+func (c *controller) listUnansweredSlots(summary *state.Summary, group topology.GroupID) (slots []uint8) {
+	for _, server := range summary.Config.ListGroupServers(group) {
 		if !c.isReachable(server) {
 			slots = append(slots, server.Slot)
 		}
+	}
+	if len(slots) == 0 {
+		return nil
+	}
+	liveServers := slices.DeleteFunc(summary.Config.ListServers(), func(server topology.ServerID) bool { return !summary.Map.GetServer(server).Up })
+	liveCount := len(liveServers)
+	if unanswered := slices.DeleteFunc(liveServers, c.isReachable); 2*len(unanswered) > liveCount {
+		return nil
 	}
 	return slots
 }

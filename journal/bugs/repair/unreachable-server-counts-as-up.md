@@ -7,7 +7,7 @@
 **Cause.** A server that nobody polls becomes a coordinator, and a coordinator counted itself as up without a connection. Its polls also said nothing about callers outside the group.
 
 **Fix.** Witnesses call the server (`membership/reachability.go`): members connect back to their coordinator, and voters of other groups call the servers that the leader's own census does not reach.
-A majority of at least two decides. The same checks find a coordinator that cannot connect outwards, which replaces the earlier rule for that case and needs no silent period. The leader connects back to each standby.
+A majority of at least two decides, and a voter counts only if it reaches a random third server promptly, because voters are overloaded together. The same checks find a coordinator that cannot connect outwards, which replaces the earlier rule for that case and needs no silent period. The leader connects back to each standby.
 Rejected: letting the leader alone mark servers down, because its own firewall would then take down the cluster.
 
 **Cost.** One TCP connection without TLS per group every 2 s, and one per report of a standby. Detection takes about 8 s, or 15 s if the group itself is admitted.
