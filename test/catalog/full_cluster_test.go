@@ -66,7 +66,7 @@ func (f smallDiskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // A voter of this catalog needs more than 5% of a disk.
 func TestFullClusterWithALargeCatalogReplacesADeadVoterAtDefaultSettings(t *testing.T) {
-	const diskBytes, keyLength, deleteMarkerCount = 512 << 20, 900, 4000
+	const diskBytes, keyLength, deleteMarkerCount = 512 << 20, 900, 7000
 	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 		options.FS = smallDiskFS{options.FS, diskBytes}
 	}}

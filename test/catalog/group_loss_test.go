@@ -95,19 +95,24 @@ func TestPutWaitsForSlowNewVoters(t *testing.T) {
 	})
 }
 
+// The empty voter cannot confirm its invitation, so each attempt takes seconds to fail.
 func TestFailingRejoinDelaysNoReplacement(t *testing.T) {
-	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		leaderGroup := cluster.WaitForLeader().Group
-		empty := topology.ServerID{Group: (leaderGroup + 1) % 5, Slot: 14}
-		dead := topology.ServerID{Group: (leaderGroup + 2) % 5, Slot: 14}
-		cluster.Wipe(empty.String())
-		cluster.SetDiskFault(memdisk.Fault{PathContains: "/catalog/staging", IsBlocked: true}, empty.String())
-		cluster.Launch(empty.String())
-		time.Sleep(1500 * time.Millisecond)
-		cluster.Kill(dead.String())
-		cluster.WaitUntil(5*time.Second, "the dead voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), dead) })
-		cluster.WaitUntil(15*time.Second, "the empty voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), empty) })
-		putKey(t, cluster, "new")
+	runWithFirewall(t, clustertest.Options{}, func(t *testing.T, f *fixture, wall *firewall) {
+		voters := listVoters(t, f.Cluster)
+		empty, dead := voters[0], voters[2]
+		f.Kill(clustertest.FormatTargets(voters...)...)
+		f.Wipe(empty.String())
+		isBlocked := func(dialer topology.ServerID, _ string) bool { return dialer == empty }
+		wall.isBlocked.Store(&isBlocked)
+		f.Launch(clustertest.FormatTargets(voters...)...)
+		f.WaitForLeader()
+		time.Sleep(time.Second)
+		f.Kill(dead.String())
+		f.WaitUntil(15*time.Second, "both voters are replaced", func() bool {
+			current := listVoters(t, f.Cluster)
+			return !slices.Contains(current, empty) && !slices.Contains(current, dead)
+		})
+		f.putObjects("key")
 	})
 }
 

@@ -89,7 +89,7 @@ func TestAdviceNamesTheServersWhenOnlyTheLeaseIsMissing(t *testing.T) {
 		stopped := clustertest.FormatTargets(others[:4]...)
 		cluster.Kill(slices.Concat([]string{"g02"}, stopped, clustertest.FormatTargets(restarted...))...)
 		time.Sleep(15 * time.Second)
-		cluster.Start(clustertest.FormatTargets(restarted...)...)
+		cluster.Launch(clustertest.FormatTargets(restarted...)...)
 		requireCatalogOutage(t, cluster)
 
 		advice := cluster.FetchReport().AdviseOnQuorum()

@@ -81,6 +81,8 @@ type call[Request, Value any] struct {
 	lastErr     error
 	// blockedErr is the last refusal by a blocked bucket, or the leader's last reason for an unknown outcome. It explains a timeout better than lastErr.
 	blockedErr error
+	// leaderRefusal is the last refusal for overload of a call to the leader. The answers of followers would hide it in lastErr.
+	leaderRefusal error
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
 	// hasReply is set once a server has accepted the certificate.
@@ -180,7 +182,7 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 		case <-ctx.Done():
 		}
 	}
-	return nil, addContextError(ctx, cmp.Or(c.blockedErr, newUnreachableError(c.lastErr)))
+	return nil, addContextError(ctx, cmp.Or(c.blockedErr, newUnreachableError(cmp.Or(c.leaderRefusal, c.lastErr))))
 }
 
 // isWithoutConnection reports whether the call has got no reply, and all of its attempts still wait for their dial.
@@ -278,6 +280,9 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) ||
 			errcode.GetCode(result.err) == errcode.OutcomeUnknown && !errors.Is(result.err, transport.ErrInterrupted) {
 			c.blockedErr = result.err
+		}
+		if c.route == toLeader && errcode.GetCode(result.err) == errcode.Overloaded {
+			c.leaderRefusal = result.err
 		}
 		// One server's certificate may be bad. If as many servers as a quorum reject the handshake, the client's is.
 		isRejected := errcode.GetCode(result.err) == errcode.Permission
