@@ -78,7 +78,7 @@ func TestEmptyCatalogErasesNoShare(t *testing.T) {
 				cluster.WaitUntilHealthy()
 				file, voters := backUpCatalog(t, cluster), cluster.GetConfig().InitialVoters
 				others := slices.DeleteFunc(cluster.GetConfig().ListServers(), func(id topology.ServerID) bool { return slices.Contains(voters, id) })
-				// Three of them meet the empty catalog.
+				// Three of them are checked after they have met the empty catalog.
 				cluster.Kill(clustertest.FormatTargets(others[3:]...)...)
 				if others = others[:3]; otherServers == "partitioned" {
 					cluster.Partition(clustertest.FormatTargets(others...)...)
@@ -87,7 +87,9 @@ func TestEmptyCatalogErasesNoShare(t *testing.T) {
 				}
 				reinstallVoters(t, cluster)
 				cluster.Heal()
-				cluster.Launch(clustertest.FormatTargets(others...)...)
+				if otherServers != "reachable" {
+					cluster.Launch(clustertest.AllServers) // The empty catalog serves its map only with a lease.
+				}
 				time.Sleep(45 * time.Second)
 				for _, id := range others {
 					require.EqualValues(t, len(objects), cluster.GetServer(id).Store.GetUsage().ShareCount, "server %s", id)
