@@ -143,6 +143,11 @@ func (p copiedParts) checkVersions() error {
 	return nil
 }
 
+// hasUnvalidatedSource reports whether a part was copied by a request that did not name the version of its source.
+func (p copiedParts) hasUnvalidatedSource() bool {
+	return slices.ContainsFunc(p.sources, func(source partSource) bool { return !source.IsValidated })
+}
+
 // findRangeRefusal returns the deferred 412 of a part, unless the parts are exactly one version of their own key. That equals a
 // CopyObject onto itself, which needs no pin.
 func (p copiedParts) findRangeRefusal() error {

@@ -14,7 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/gateway"
 )
 
 // copyPart returns the part's element for formatCompletion.
@@ -50,6 +53,28 @@ func checkOverwriteDuringCopy(f *fixture) {
 	f.requireError("PreconditionFailed", "POST", upload, formatCompletion(first, second, third))
 	f.requireStatus(http.StatusOK, "POST", upload, formatCompletion(session.copyPart(upload, 1, "source", "0-999"), second, third))
 	f.requireContents("copy", contents)
+}
+
+// The completing gateway may not read the destination, so it knows only the source of its own part.
+func checkCopyThroughWriteOnlyGateway(f *fixture) {
+	require.NoError(f, f.client.ConfigureBucket(f.Context(), f.bucket, coset.BucketSettings{HasUnpinnedRanges: new(true)}))
+	destination := f.bucket + "-copies"
+	require.NoError(f, f.client.CreateBucket(f.Context(), destination, coset.BucketOptions{}))
+	lab := f.cluster.NewLab(clustertest.LabOptions{Grants: f.bucket + ":read," + destination + ":write"})
+	copiers := []fixture{*f, *f}
+	copiers[0].endpoint = f.serveClient(clienttest.OpenOnLab(f, lab, coset.Options{}), gateway.Options{MinPartSize: minPartSize})
+	copiers[0].bucket = destination
+	copiers[1].bucket = destination
+	upload := copiers[0].createUpload("copy")
+	var parts []string
+	for index := range copiers {
+		f.putObject("source", generateBytes(byte(index), 2000))
+		response := copiers[index].requireStatus(http.StatusOK, "PUT", fmt.Sprintf("%s&partNumber=%d", upload, index+1), nil,
+			"X-Amz-Copy-Source", f.bucket+"/source", "X-Amz-Copy-Source-Range", fmt.Sprintf("bytes=%d-%d", index*1000, index*1000+999))
+		parts = append(parts, fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", index+1, response.GetElement("ETag")))
+	}
+	response := copiers[0].requireError("AccessDenied", "POST", upload, formatCompletion(parts...))
+	require.Contains(f, response.GetElement("Message"), "copied from one version")
 }
 
 // The change of tags starts at several points of the copy, which shares its source or, with a new checksum, encodes it again.

@@ -65,6 +65,7 @@ func TestGateway(t *testing.T) {
 		"people": checkPeople, "refused-tokens": checkRefusedTokens, "end-of-sessions": checkEndOfSessions,
 		"tagging": checkTagging, "write-once-tagging": checkTaggingInWriteOnceBucket,
 		"versioning": checkVersioning, "lifecycle": checkLifecycle, "cors": checkCORS, "locks": checkLocks,
+		"write-only-copy": checkCopyThroughWriteOnlyGateway,
 		"repeated-writes": checkRepeatedWrites, "self-copy-tags": checkCopyOntoSourceKeepsTagChanges,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -170,6 +170,11 @@ func (g *Gateway) verifyCompletion(r *request, upload coset.Upload, listed compl
 	if copied, err = g.verifyCopiedParts(r, upload, stored.metadata); err != nil {
 		return value, copied, err
 	}
+	// The unknown parts may have been copied from another version.
+	if stored.metadataErr != nil && copied.hasUnvalidatedSource() {
+		return value, copied, s3error.AccessDenied.Errorf("This gateway cannot check that all parts were copied from one version, because it may not read " +
+			"the destination and does not know some parts. Start the copy again through one gateway, or with x-amz-copy-source-if-match.")
+	}
 	value, err = g.verifyObjectChecksum(r, upload, listed, stored)
 	return value, copied, err
 }
