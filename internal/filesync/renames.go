@@ -92,9 +92,10 @@ func (t *RenameTracker) readChanges(isFirstRound bool) (missedSizes map[int64]bo
 			return nil, errcode.New(errcode.Unavailable, "the changes under %q during the command are unknown, so renamed files may be omitted; repeat it", t.prefix)
 		}
 		for _, change := range page.Changes {
-			if change.Kind == coset.ChangeWrite {
+			switch change.Kind {
+			case coset.ChangeWrite:
 				t.written[change.Key] = change
-			} else if change.Kind == coset.ChangeDelete {
+			case coset.ChangeDelete:
 				delete(t.written, change.Key)
 				isHandled, isVisited := t.isHandled[change.Version]
 				if !isHandled && (isVisited || isFirstRound) {

@@ -87,7 +87,7 @@ func (s *Syncer) confirmUnchanged(ctx context.Context, bucket string) error {
 		return fmt.Errorf("confirm the unchanged files: %w", err)
 	}
 	failureCount := 0
-	var summaryErr error = ErrFilesFailed
+	summaryErr := ErrFilesFailed
 	for index, err := range results {
 		// A version that has ended since its comparison is like an upload that another client has replaced.
 		if err == nil || errors.Is(err, coset.ErrNotFound) {
