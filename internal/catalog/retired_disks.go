@@ -44,6 +44,8 @@ type RetiredDisk struct {
 	ExposesFiles bool `cbor:"8,keyasint,omitempty"`
 	// HasOnlyOldKeys means that all key blocks of those files have been renewed since the disk left. It is not stored.
 	HasOnlyOldKeys bool `cbor:"9,keyasint,omitempty"`
+	// ErasedRound is the highest StandbyDetails.ErasedRound that a standby has reported for the disk.
+	ErasedRound uint64 `cbor:"180,keyasint,omitempty"`
 }
 
 // FormatDiskID returns id as 16 hexadecimal digits.
@@ -68,9 +70,13 @@ func (d *RetiredDisk) GetRetirementTime() time.Time {
 // RetiredDisks lists the retired disks in the order in which they left.
 type RetiredDisks struct {
 	Disks []RetiredDisk
-	// ExposedIndexCount is the most share indexes of one existing file that the disks which are not destroyed may hold.
+	// ExposedIndexCount is the most share indexes of one generation of an existing file that the disks which are not destroyed may hold.
+	// A generation that a renewal has replaced counts only above the number of indexes that reveal nothing, because no running server can add to it.
 	ExposedIndexCount int
+	// FreeBlockIndexCount counts each of those disks in all generations, because a renewal does not overwrite the rows that it erases. It is 0 before format 6.
+	FreeBlockIndexCount int `cbor:",omitempty"`
 	// ExposedKeyIndexCount counts only the disks that left after KeysRenewedAt, the start of the last complete renewal. Both are 0 without one.
+	// Earlier disks count too if they are enough to decode a key.
 	ExposedKeyIndexCount int       `cbor:",omitempty"`
 	KeysRenewedAt        Timestamp `cbor:",omitempty"`
 	// RestoredTo is the time to which the last restore or lossy recovery returned, or 0. A disk that joined after it, and left
@@ -98,4 +104,18 @@ func (d *RetiredDisks) GetRestorePoint() time.Time {
 // NewNotRetiredError returns the refusal to record the destruction of a disk that has not left the cluster.
 func NewNotRetiredError(id topology.DiskID) error {
 	return errcode.New(errcode.NotFound, "disk %s is not a retired disk; coset admin retired-disks lists them", FormatDiskID(id))
+}
+
+// NewStandbyDiskError returns the refusal to record the destruction of the disk that the running standby machine has.
+// Its code is errcode.Invalid, because a client repeats a mutation after any other refusal that the catalog has not stored.
+func NewStandbyDiskError(id topology.DiskID, machine topology.ServerID) error {
+	return errcode.New(errcode.Invalid, "disk %s is in use by the running standby %s; omit it until that machine has left the cluster", FormatDiskID(id), machine)
+}
+
+// DescribeExposure returns a clause on indexCount exposed share indexes of one file, of which toleratedCount reveal nothing.
+func DescribeExposure(indexCount, toleratedCount int) string {
+	if indexCount > toleratedCount {
+		return fmt.Sprintf("up to %d share indexes of one file, which exceeds the secrecy bound of %d", indexCount, toleratedCount)
+	}
+	return fmt.Sprintf("up to %d share indexes of one file, of the %d that reveal nothing", indexCount, toleratedCount)
 }

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/topology"
@@ -18,7 +19,20 @@ type StandbyReport struct {
 	// Problem says why a spare's last attempt at a takeover failed.
 	Problem string `cbor:",omitempty"`
 	// HasNeededShare means that the machine stores a share that an unreadable segment needs, and that the holder of its slot lacks.
-	HasNeededShare bool `cbor:",omitempty"`
+	HasNeededShare bool           `cbor:",omitempty"`
+	Details        StandbyDetails `cbor:",omitzero"`
+}
+
+// StandbyDetails is what an inspection tells of a holder. No call reaches a standby, so it reports this itself. Release 0.5.0 sends none.
+type StandbyDetails struct {
+	// MaxCatalogFormat, BootID, RegisteredCount, TakeoverIssuers and Uptime are those of membership.Status.
+	MaxCatalogFormat int           `cbor:",omitempty"`
+	BootID           uint64        `cbor:",omitempty"`
+	RegisteredCount  int64         `cbor:",omitempty"`
+	TakeoverIssuers  []string      `cbor:",omitempty"`
+	Uptime           time.Duration `cbor:",omitempty"`
+	// ErasedRound is the latest round of renewal after which the machine has erased all rejected generations.
+	ErasedRound uint64 `cbor:",omitempty"`
 }
 
 // StandbyUpdate is the leader's reply to a StandbyReport.
@@ -37,6 +51,24 @@ type StandbyStatus struct {
 	// Slot is the only one that the machine can serve, or nil for a free spare.
 	Slot    *uint8 `cbor:",omitempty"`
 	Problem string `cbor:",omitempty"`
+	// Disk and Details are those of its last report.
+	Disk    topology.DiskID `cbor:",omitempty"`
+	Details StandbyDetails  `cbor:",omitzero"`
+}
+
+// HasAllStandbys reports whether Standbys names every one that runs. A new leader needs time for their reports.
+// There are as many machines without a slot as config has spares.
+func (s *Status) HasAllStandbys(config *topology.Config) bool {
+	return len(s.Standbys) >= len(config.ListSpares()) || s.TermDuration >= GetStandbyTimeout(&config.Timing)
+}
+
+// FindStandby returns the entry of machine in Standbys, or nil.
+func (s *Status) FindStandby(machine topology.ServerID) *StandbyStatus {
+	index := slices.IndexFunc(s.Standbys, func(standby StandbyStatus) bool { return standby.Machine == machine })
+	if index < 0 {
+		return nil
+	}
+	return &s.Standbys[index]
 }
 
 // ReportStandbyEndpoint is served by the leader.

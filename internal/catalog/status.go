@@ -145,8 +145,9 @@ type Status struct {
 	Placements        map[topology.PlacementID]PlacementTotals
 	// UnexportedAuditCount counts the audit records after the last confirmed export, including any that are dropped already.
 	UnexportedAuditCount int64 `cbor:",omitempty"`
-	// ExposedIndexCount is that of RetiredDisks.
-	ExposedIndexCount int `cbor:",omitempty"`
+	// ExposedIndexCount and FreeBlockIndexCount are those of RetiredDisks.
+	ExposedIndexCount   int `cbor:",omitempty"`
+	FreeBlockIndexCount int `cbor:",omitempty"`
 	// BlockedBuckets names up to MaxListLimit buckets that refuse reads until AcceptLostCommits. "*" stands for all.
 	BlockedBuckets []string          `cbor:",omitempty"`
 	DelayEnds      DelayEnds         `cbor:",omitempty"`

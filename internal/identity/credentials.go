@@ -32,6 +32,8 @@ type keyPair struct {
 	keyPEM      []byte
 	// takeover carries the argument of SetTakeover, or is nil.
 	takeover *x509.Certificate
+	// takeoverIssuers is the result of ListTakeoverIssuers.
+	takeoverIssuers []string
 }
 
 // NewCredentials returns credentials that exist only in memory. signedConfig is
@@ -81,6 +83,7 @@ func (c *Credentials) replaceKeyPair(certificatePEM, keyPEM []byte, mayBeOutdate
 	next := &keyPair{certificate: certificate, self: self, keyPEM: keyPEM}
 	if previous := c.keyPair.Load(); previous != nil && previous.takeover != nil {
 		next.self, next.takeover = new(*self), previous.takeover
+		next.takeoverIssuers = previous.takeoverIssuers
 		next.self.Server, next.self.Spare = previous.self.Server, previous.self.Spare
 	}
 	c.keyPair.Store(next)

@@ -117,8 +117,37 @@ func (c *Credentials) SetTakeover(takeover *Takeover) error {
 	if own.self, err = c.trust.Load().applyTakeover(own.self, own.takeover); err != nil {
 		return err
 	}
+	own.takeoverIssuers = takeover.listIssuers(c.GetConfig())
 	c.keyPair.Store(&own)
 	return nil
+}
+
+// ListTakeoverIssuers returns the distinct values of Peer.Issuer among the signers of this spare's takeover, or nil without one.
+func (c *Credentials) ListTakeoverIssuers() []string { return c.getKeyPair().takeoverIssuers }
+
+func (t *Takeover) listIssuers(config *topology.Config) (issuers []string) {
+	for _, signature := range t.Signatures {
+		signer, err := signature.VerifyMessage(config, t.Claim.encodeMessage(takeoverLabel, config))
+		if err == nil && !slices.Contains(issuers, signer.Issuer) {
+			issuers = append(issuers, signer.Issuer)
+		}
+	}
+	return issuers
+}
+
+// EncodeConfigForSpare returns the signed configuration as a part of a renewal, if presented has the key of one of its spares, and
+// otherwise nil. A spare whose takeover is refused can make no call, so nothing else tells it to give that takeover up.
+func (c *Credentials) EncodeConfigForSpare(presented *x509.Certificate) []byte {
+	claims, err := ParseClaims(presented)
+	if err != nil || claims.Kind != Server {
+		return nil
+	}
+	spare := c.GetConfig().FindSpare(claims.Server)
+	if spare == nil || !ed25519.PublicKey(spare.PublicKey).Equal(presented.PublicKey) {
+		return nil
+	}
+	_, signed := c.GetAppliedConfig()
+	return encodeBlocks(configBlockType, signed)
 }
 
 // getPresentedCertificate returns the process's certificate chain for a handshake.

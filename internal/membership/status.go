@@ -66,6 +66,8 @@ type Status struct {
 	Uptime time.Duration `json:"-" cbor:"Uptime"`
 	// Certificate holds the claims of the certificate that new connections get.
 	Certificate identity.Peer `json:"-" cbor:"Certificate"`
+	// TakeoverIssuers names the CAs of the servers that have signed a spare's takeover. Its handshakes need all of them.
+	TakeoverIssuers []string `json:"-" cbor:"TakeoverIssuers,omitempty"`
 	// MapVersion is 0 until the server has reached the catalog, and so serves clients.
 	MapVersion uint64 `json:"-" cbor:"MapVersion"`
 	// Voters are those of that map.

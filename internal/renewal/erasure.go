@@ -52,6 +52,8 @@ func (h *Holder) handleAcknowledge(ctx context.Context, peer *identity.Peer, req
 	if _, err := h.fetchDecisions(ctx, newer); err != nil {
 		return nil, err
 	}
+	h.acknowledgementMutex.Lock()
+	defer h.acknowledgementMutex.Unlock()
 	isAcknowledged := make([]bool, len(statements))
 	for position := range statements {
 		isAcknowledged[position] = h.generations.CanAcknowledge(&statements[position])
@@ -136,12 +138,13 @@ func (h *Holder) handleErase(ctx context.Context, peer *identity.Peer, ids *[]se
 	if err := cmp.Or(peer.RequireServer(), keyrenewal.CheckBatchLength(len(*ids)), h.options.Store.CheckHealth()); err != nil {
 		return nil, err
 	}
-	remains, err := h.eraseRejected(ctx, *ids)
+	remains, err := h.eraseRejected(ctx, *ids, h.options.LacksRepair())
 	return &remains, err
 }
 
-// eraseRejected returns, for each of ids, whether a generation remains that its decision rejects.
-func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID) (remains []bool, err error) {
+// eraseRejected returns, for each of ids, whether a generation remains that its decision rejects. With includesObsolete it also
+// erases a share of which this server lacks the decided generation.
+func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID, includesObsolete bool) (remains []bool, err error) {
 	statements, err := h.fetchDecisions(ctx, ids)
 	if err != nil {
 		return nil, err
@@ -153,13 +156,18 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID) (remains [
 		if !slices.ContainsFunc(placed, hasSuperseded) {
 			continue
 		}
-		if err := h.generations.EraseSuperseded(h.omitProtected(ctx, h.selectAcknowledged(ctx, placed, mrlrc.ShareSet{}))); err != nil {
+		erasable := h.omitProtected(ctx, h.selectAcknowledged(ctx, placed, mrlrc.ShareSet{}))
+		err := h.generations.EraseSuperseded(erasable)
+		if err == nil && includesObsolete {
+			err = h.eraseObsolete(erasable)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	remains = make([]bool, len(statements))
 	for position, statement := range statements {
-		remains[position] = hasSuperseded(statement)
+		remains[position] = statement.Placement != 0 && hasSuperseded(statement)
 	}
 	// An earlier erasure may have failed on the disk.
 	return remains, h.options.Store.GetKeyTable().Flush()

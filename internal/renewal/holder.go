@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -25,6 +26,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/store"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 const (
@@ -52,6 +54,12 @@ type Options struct {
 	Logger      *slog.Logger
 	// IsCoordinator reports whether this server coordinates its group.
 	IsCoordinator func() bool
+	// LacksRepair reports whether repair skips this machine, because it is a standby or its disk is full.
+	LacksRepair func() bool
+	// EraseShares erases the shares of ids in all generations.
+	EraseShares func(ids []segment.ID) error
+	// HasFinding reports whether the scrub has an open finding on a segment.
+	HasFinding func(segment.ID) bool
 }
 
 // Holder performs one server's part of runs, acknowledgements and erasures.
@@ -61,6 +69,10 @@ type Holder struct {
 	// statementLists holds the lists that recent acknowledgements have named, by their digests.
 	statementLists *lru.Cache[Hash, []keyrenewal.Statement]
 	series         *lru.Cache[topology.PlacementID, *series]
+	// erasedRound is the result of GetErasedRound.
+	erasedRound atomic.Uint64
+	// acknowledgementMutex keeps acknowledgements out of the erasure of obsolete shares.
+	acknowledgementMutex wait.Mutex
 
 	// mutex guards runs and each series. It is taken after the mutex of a run.
 	mutex sync.Mutex

@@ -169,6 +169,9 @@ func (p *pass) visitChunk(ctx context.Context, entries []catalog.IndexEntry) (is
 			isDecided, p.firstErr = false, cmp.Or(p.firstErr, fmt.Errorf("too few holders of segment %s answer with its decided generation", statement.ID))
 		} else if entry := &entries[position]; p.renews && (entry.IsKeyDue || entry.AreRowsDue) && p.hasProtectedRows(entry, held) {
 			p.firstErr = cmp.Or(p.firstErr, fmt.Errorf("extent %s has rows that a newer backup may need, and is renewed only after coset admin release-lost-shares", statement.ID))
+		} else if p.renews && (entry.IsKeyDue || entry.AreRowsDue) && p.options.HasFinding(statement.ID) {
+			// Its check would fail the whole batch, and the erasure of its parent would destroy the evidence (rule 14).
+			p.firstErr = cmp.Or(p.firstErr, fmt.Errorf("segment %s has wrong shares, and is renewed only after coset admin check --reported", statement.ID))
 		} else if p.renews && (entry.IsKeyDue || entry.AreRowsDue && p.renewsRows) {
 			key := batchKey{statement.Dimension, findCandidates(held, statement.Decision.Generation), entry.AreRowsDue && p.renewsRows}
 			groups[key] = append(groups[key], statement.ID)

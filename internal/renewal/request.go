@@ -24,7 +24,8 @@ func hasBatch(status *catalog.Status) bool {
 }
 
 // RenewAll starts a round and waits for its end. It calls reportProgress with each new number of due segments, and fails with
-// errcode.ErrUnavailable if timeout passes without one. The round continues in any case.
+// errcode.ErrUnavailable if timeout passes without one. The round continues in any case. It then waits for the running standbys to erase
+// their old shares, and fails with errcode.ErrPrecondition if the shares that nobody can erase still decode a file.
 func RenewAll(ctx context.Context, client *catalogclient.Client, request keyrenewal.RoundRequest, timeout time.Duration, reportProgress func(dueCount int64)) error {
 	requestContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -40,17 +41,51 @@ func RenewAll(ctx context.Context, client *catalogclient.Client, request keyrene
 		case status.Map.RestoreEpoch != before.RestoreEpoch:
 			return errcode.New(errcode.Unavailable, "the catalog was restored during the renewal; repeat the command")
 		case status.Map.RenewalRound > before.RenewalRound && !status.Renewal.Round.IsRunning:
-			return nil
+			return waitForErasure(ctx, client, status, timeout)
 		case status.CountDueSegments() != dueCount:
 			dueCount, deadline = status.CountDueSegments(), time.Now().Add(timeout)
 			reportProgress(dueCount)
 		case time.Now().After(deadline) && (!hasBatch(status) || time.Since(deadline) > maxBatchDuration):
 			return errcode.New(errcode.Unavailable, "the renewal has made no progress for %s, with %d segments left, and continues in the background; "+
-				"it waits for uploads, moves, a paused repair and release-lost-shares, and while there are too few servers or too few verified shares for a write, "+
-				"so check coset status", timeout, dueCount)
+				"it waits for uploads, moves, a paused repair, release-lost-shares and the correction of wrong shares, and while there are too few servers or too few verified shares for a write, "+
+				"so check coset status; shares from a repair without redundancy are verified once every server is up, or after a scrub interval", timeout, dueCount)
 		}
 	}
 	return err
+}
+
+// waitForErasure follows the end of a round, which status shows.
+func waitForErasure(ctx context.Context, client *catalogclient.Client, status *catalog.Status, timeout time.Duration) (err error) {
+	round := status.Map.EndedRenewalRound
+	config := client.GetConfig()
+	// A standby notices the end of the round with one report, and states its result in another.
+	deadline := time.Now().Add(timeout + catalog.GetStandbyTimeout(&config.Timing))
+	for {
+		var pending []topology.ServerID
+		for _, standby := range status.Standbys {
+			if standby.Disk != 0 && standby.Details.ErasedRound < round {
+				pending = append(pending, standby.Machine)
+			}
+		}
+		if len(pending) == 0 && status.HasAllStandbys(config) {
+			break
+		}
+		if len(pending) > 0 && time.Now().After(deadline) {
+			return errcode.New(errcode.Unavailable, "the shares are renewed, but after %s the standbys %v still store old ones, which they go on erasing; "+
+				"coset admin retired-disks counts their disks", timeout, pending)
+		}
+		if err := wait.Sleep(ctx, progressPollInterval); err != nil {
+			return err
+		}
+		if status, err = getStatus(ctx, client, timeout); err != nil {
+			return err
+		}
+	}
+	if groups := status.Renewal.DecodingGroups; len(groups) > 0 {
+		return errcode.New(errcode.Precondition, "the shares are renewed, but the retired disks and the servers that are down in the groups %v keep enough "+
+			"old shares to decode files; start those servers, and destroy the disks that coset admin retired-disks lists", groups)
+	}
+	return nil
 }
 
 func getStatus(ctx context.Context, client *catalogclient.Client, timeout time.Duration) (*catalog.Status, error) {

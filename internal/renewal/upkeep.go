@@ -3,6 +3,7 @@ package renewal
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
@@ -20,6 +21,9 @@ const (
 
 // Run maintains the key table until ctx ends.
 func (h *Holder) Run(ctx context.Context) {
+	var sweeps sync.WaitGroup
+	defer sweeps.Wait()
+	sweeps.Go(func() { h.runSweeps(ctx) })
 	var orphans, leftovers map[segment.ID]bool
 	var searchedVersion uint64
 	table, checkTime := h.options.Store.GetKeyTable(), time.Now()
@@ -59,7 +63,7 @@ func (h *Holder) eraseLeftovers(ctx context.Context, previous map[segment.ID]boo
 		}
 	}
 	for chunk := range slices.Chunk(ids, keyrenewal.MaxBatchLength) {
-		if remains, err := h.eraseRejected(ctx, chunk); err != nil || !slices.Contains(remains, false) {
+		if remains, err := h.eraseRejected(ctx, chunk, false); err != nil || !slices.Contains(remains, false) {
 			break
 		}
 	}

@@ -76,9 +76,11 @@ func (a *attempt) selectRepairMode(item *Item, holders verifiedHolders) (store.R
 // isAcceptedByAge reports whether a passed check clears the mark of the item at position although it does not satisfy
 // CanVerify. After a repair from too few holders, no later check can satisfy that. One among all servers of the segment's
 // placement is then the strongest that can exist, once those that were away have had a scrub interval to contradict it.
+// A renewal or a drain ends that wait if no server is away.
 func (a *attempt) isAcceptedByAge(position int) bool {
 	config, groups := a.plan.config, a.holderGroups[position]
-	if groups == nil || time.Since(a.storedShares[position].UnverifiedSince) < config.Timing.ScrubInterval {
+	isOld := time.Since(a.storedShares[position].UnverifiedSince) >= config.Timing.ScrubInterval
+	if groups == nil || !isOld && !a.participant.options.Catalog.GetCachedMap().AcceptsUnverifiedShares(config, a.self.Group) {
 		return false
 	}
 	placement := groups[:config.Shape.ZoneCount]

@@ -206,11 +206,14 @@ func (s *Server) startServices() (err error) {
 	renewalOptions := renewal.Options{
 		Credentials: s.Credentials, Server: s.TransportServer, Client: s.TransportClient, Catalog: s.Catalog, Store: s.Store,
 		Entropy: s.options.Entropy, Throttle: s.throttle, Logger: logger, IsCoordinator: func() bool { return s.Monitor.GetView().IsCoordinator },
+		LacksRepair: func() bool { return isFull() || s.isStandby() },
+		EraseShares: func(ids []segment.ID) error { return s.collector.EraseObsoleteShares(ids) },
+		HasFinding:  func(id segment.ID) bool { return s.CodewordChecker.HasFinding(id) },
 	}
 	renewalHolder, renewalDriver := renewal.NewHolder(renewalOptions), renewal.NewDriver(renewalOptions)
 	s.collector = maintenance.NewCollector(maintenance.Options{
 		Credentials: s.Credentials, Store: s.Store, Catalog: s.Catalog, Logger: logger, ProbeServer: s.probeServer, IsFull: isFull,
-		MayHoldForeignShares: s.binding.mayHoldForeignShares, SelectErasable: renewalHolder.SelectErasable,
+		MayHoldForeignShares: s.binding.mayHoldForeignShares, SelectErasable: renewalHolder.SelectErasable, IsStandby: s.isStandby,
 		CompareShares: func(ctx context.Context, placement topology.PlacementID, successor topology.ServerID, lengths map[segment.ID]int64) []segment.ID {
 			return s.CodewordChecker.CompareShares(ctx, placement, successor, lengths)
 		},
@@ -262,6 +265,10 @@ func (s *Server) startServices() (err error) {
 	takeovers := takeover.NewService(takeover.ServiceOptions{
 		Options: s.getTakeoverOptions(), Server: s.TransportServer, DiskID: s.Store.GetDiskID(), SetDeadLogEnd: s.collector.SetDeadLogEnd,
 		IsDiskWorking: func() bool { return s.Store.GetMonitor().GetHealth().Failure == nil }, ProbeOwnStore: s.shares.ProbeStore,
+		DescribeStore: func(details *catalog.StandbyDetails) {
+			details.RegisteredCount = s.collector.CountRegisteredShares()
+			details.ErasedRound = renewalHolder.GetErasedRound()
+		},
 	})
 	s.tasks.Go(func() { s.stop(takeovers.Run(s.ctx)) })
 	s.tasks.Go(func() { revocations.FollowCatalog(s.ctx, s.Catalog, logRevocationError) })

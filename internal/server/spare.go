@@ -2,6 +2,8 @@ package server
 
 import (
 	"context"
+	"math/rand/v2"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/config"
@@ -17,7 +19,7 @@ func WaitForSlot(ctx context.Context, serverConfig config.Server, options Option
 	if serverConfig.Credentials = credentials; err != nil || credentials.GetSelf().IsServer() {
 		return serverConfig, err
 	}
-	s := &Server{config: serverConfig, options: options, ctx: ctx}
+	s := &Server{config: serverConfig, options: options, ctx: ctx, bootID: rand.Uint64(), startedAt: time.Now()}
 	if err := s.openEnvironment(); err != nil {
 		return serverConfig, err
 	}
@@ -44,6 +46,12 @@ func WaitForSlot(ctx context.Context, serverConfig config.Server, options Option
 func (s *Server) getTakeoverOptions() takeover.Options {
 	return takeover.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog,
-		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: s.options.Logger,
+		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: s.options.Logger, BootID: s.bootID, StartTime: s.startedAt,
 	}
+}
+
+// isStandby reports whether the cached map names another machine for this one's slot.
+func (s *Server) isStandby() bool {
+	clusterMap, self := s.Catalog.GetCachedMap(), s.Credentials.GetSelf()
+	return clusterMap != nil && clusterMap.GetHolder(self.Server) != self.GetMachine()
 }

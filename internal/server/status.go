@@ -59,6 +59,7 @@ func (s *Server) getStatus() *membership.Status {
 		Clock:                 time.Now(),
 		Uptime:                time.Since(s.startedAt),
 		Certificate:           *s.Credentials.GetSelf(),
+		TakeoverIssuers:       s.Credentials.ListTakeoverIssuers(),
 		ReadLatency:           s.shares.Reads.Latency.GetCounts(),
 	}
 	current := s.Credentials.GetConfig()

@@ -45,6 +45,9 @@ var exchangeEndpoint = transport.Endpoint[[]identity.SpareClaim, []identity.Spar
 
 // Options describe a machine.
 type Options struct {
+	// BootID and StartTime identify this process in its reports.
+	BootID        uint64
+	StartTime     time.Time
 	Credentials   *identity.Credentials
 	Client        *transport.Client
 	Catalog       *catalogclient.Client

@@ -22,6 +22,8 @@ type ServiceOptions struct {
 	IsDiskWorking func() bool
 	// SetDeadLogEnd receives the cursor at the end of the group's dead log while no coordinator polls this machine.
 	SetDeadLogEnd func(cursor uint64)
+	// DescribeStore sets the fields of details that describe this machine's shares.
+	DescribeStore func(details *catalog.StandbyDetails)
 	// ProbeOwnStore answers a probe from this machine's store. The transport would send it to the holder.
 	ProbeOwnStore func(*shareapi.ProbeRequest) *shareapi.ProbeResponse
 }
@@ -87,6 +89,10 @@ func sendReport(ctx context.Context, options *Options, outages *outageTracker, r
 	ctx, cancel := context.WithTimeout(ctx, catalog.GroupReportTimeout)
 	defer cancel()
 	report.OverdueSlots = outages.listOverdueSlots(options.Credentials.GetConfig().Timing.GracePeriod, false)
+	report.Details.MaxCatalogFormat = topology.LatestCatalogFormat
+	report.Details.BootID = options.BootID
+	report.Details.Uptime = time.Since(options.StartTime)
+	report.Details.TakeoverIssuers = options.Credentials.ListTakeoverIssuers()
 	update, err := options.Catalog.ReportStandby(ctx, report)
 	if err != nil {
 		options.Logger.Debug("report to the catalog", "error", err)
@@ -108,6 +114,7 @@ func (s *Service) reportStandby(ctx context.Context) {
 			continue
 		}
 		report := catalog.StandbyReport{Disk: s.options.DiskID, HasNeededShare: search.hasNeededShare.Load()}
+		s.options.DescribeStore(&report.Details)
 		if update := sendReport(ctx, &s.options.Options, &s.outages, report); update != nil {
 			s.options.SetDeadLogEnd(update.DeadLogCursor)
 			if update.HasUnreadableSegment {
@@ -124,6 +131,10 @@ func (s *Service) renewTakeover(ctx context.Context) error {
 	options := &s.options.Options
 	var takeover identity.Takeover
 	options.loadFile(FileName, &takeover)
+	// The signers need certificates of the new CA, so each publication of certificates ends the delay after a failure.
+	var certificateEpoch uint64
+	var retryDelay time.Duration
+	var retryTime time.Time
 	for renewed := (*topology.Config)(nil); wait.Sleep(ctx, getInterval(options)) == nil; {
 		config := options.Credentials.GetConfig()
 		if config == renewed {
@@ -131,6 +142,12 @@ func (s *Service) renewTakeover(ctx context.Context) error {
 		}
 		if err := takeover.Verify(config); err != nil {
 			return err
+		}
+		if clusterMap := options.Catalog.GetCachedMap(); clusterMap != nil && clusterMap.CertificateEpoch != certificateEpoch {
+			certificateEpoch = clusterMap.CertificateEpoch
+			retryDelay = 0
+		} else if time.Now().Before(retryTime) {
+			continue
 		}
 		rotated := *config
 		rotated.Authorities = config.Authorities[:1]
@@ -140,7 +157,8 @@ func (s *Service) renewTakeover(ctx context.Context) error {
 			takeover = *next
 		} else {
 			options.Logger.Info("the takeover still depends on the previous CA", "error", err)
-			_ = wait.Sleep(ctx, min(config.Timing.GracePeriod, time.Minute))
+			retryTime = time.Now().Add(retryDelay)
+			retryDelay = min(max(2*retryDelay, getInterval(options)), config.Timing.GracePeriod, time.Minute)
 		}
 	}
 	return nil

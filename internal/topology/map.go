@@ -34,6 +34,8 @@ type Map struct {
 	HasProtectedShares bool   `cbor:",omitempty"`
 	// RenewalRound is the catalog's sequence at the start of the latest round of renewal, or 0.
 	RenewalRound uint64 `cbor:",omitempty"`
+	// EndedRenewalRound is the RenewalRound of the latest round that has ended. It is 0 before format 6.
+	EndedRenewalRound uint64 `cbor:",omitempty"`
 	// CatalogFormat is 0 before format 5; see HasFormat6.
 	CatalogFormat int `cbor:",omitempty"`
 	// Arbiters is nil before format 5.
@@ -47,6 +49,42 @@ type Map struct {
 // MayHaveGenerations reports whether any share may have been renewed. A restore may have lost the record of that.
 func (m *Map) MayHaveGenerations() bool {
 	return m != nil && (m.RenewalRound != 0 || m.RestoreEpoch != 0)
+}
+
+// IsRenewalRunning reports whether a round of renewal has work left. It is false before format 6, and for a nil m.
+func (m *Map) IsRenewalRunning() bool {
+	return m != nil && m.HasFormat6() && m.EndedRenewalRound < m.RenewalRound
+}
+
+// AwaitsVerification reports whether an operation cannot end until the unverified shares in group are verified: a round of renewal,
+// or the drain of another group of its zone. m may be nil.
+func (m *Map) AwaitsVerification(config *Config, group GroupID) bool {
+	own := config.FindGroup(group)
+	if m == nil || own == nil {
+		return false
+	}
+	return m.IsRenewalRunning() || slices.ContainsFunc(m.Groups, func(status GroupStatus) bool {
+		other := config.FindGroup(status.ID)
+		return status.State == GroupDraining && other != nil && other.Zone == own.Zone && other.ID != group
+	})
+}
+
+// AcceptsUnverifiedShares reports whether a check among the servers of a placement verifies the shares in group at once, and not only
+// after a scrub interval. That wait is for servers that may return and contradict them, so it needs ListAbsentServers to be empty.
+func (m *Map) AcceptsUnverifiedShares(config *Config, group GroupID) bool {
+	return m.AwaitsVerification(config, group) && len(m.ListAbsentServers()) == 0
+}
+
+// ListAbsentServers returns the servers that are down, and have a disk that may hold shares.
+func (m *Map) ListAbsentServers() (servers []ServerID) {
+	for _, group := range m.Groups {
+		for slot, status := range group.Servers {
+			if !status.Up && status.Disk != 0 {
+				servers = append(servers, ServerID{Group: group.ID, Slot: uint8(slot)})
+			}
+		}
+	}
+	return servers
 }
 
 // GroupState is the operator's intent for a group.

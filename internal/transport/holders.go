@@ -21,6 +21,10 @@ func (c *Client) SetHolders(holders map[topology.ServerID]topology.ServerID) {
 	}
 }
 
+// NewPrimaryClient returns a Client with the options of c, whose calls reach the primaries whichever machines hold their slots.
+// The caller must close it.
+func (c *Client) NewPrimaryClient() *Client { return NewClient(c.options) }
+
 // getHolder returns the machine that serves as server.
 func (c *Client) getHolder(server topology.ServerID) topology.ServerID {
 	if holders := c.holders.Load(); holders != nil {

@@ -68,7 +68,7 @@ func (s *Server) serveRenewal(ctx context.Context, conn *tls.Conn) {
 		published = nil
 	}
 	_ = conn.SetWriteDeadline(time.Now().Add(renewalTimeout))
-	_, _ = conn.Write(append([]byte{renewalAnswered}, s.options.Credentials.AppendRenewalConfig(published)...))
+	_, _ = conn.Write(slices.Concat([]byte{renewalAnswered}, s.options.Credentials.AppendRenewalConfig(published), s.options.Credentials.EncodeConfigForSpare(presented)))
 }
 
 // renewalState lets the connections of a client share one request.

@@ -108,5 +108,4 @@ Tinmoor needs **80 spares, restocked monthly**. Without spares, 2.6 groups would
 - **A primary that returns with an empty disk** gets its slot too, which costs a second rebuild. `replace-server --address` makes the spare the primary instead.
 - **A standby's shares** are usable only [after a change of the holder](../bugs/repair/standby-shares-are-unusable.md).
 - A purge counts a standby's disk as retired, although it erases the shares too.
-- `admin restart` and the check of releases reach holders only. Restart standbys separately.
 - `doctor` reports a spare with two claims only as down. The signers log the cause.

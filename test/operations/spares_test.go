@@ -45,14 +45,11 @@ func TestSpareServesThroughARotationAndBecomesTheServer(t *testing.T) {
 		return strings.Contains(output, "the next dead server waits for an operator: g03\n")
 	})
 
-	takeover := o.readFile("servers/g03x00/data/takeover")
 	o.requireSuccess("cluster rotate-ca begin --dir DIR")
 	o.applyConfig()
 	o.requireSuccess("cluster renew --all --dir DIR --out DIR/undelivered")
 	o.requireSuccess("admin publish-certificates DIR/ca/issued")
-	o.waitForOutput("admin certificates --pending", func(output string) bool {
-		return strings.Count(output, "server/") == 1 && o.readFile("servers/g03x00/data/takeover") != takeover
-	})
+	o.waitForOutput("admin certificates --pending", func(output string) bool { return strings.Count(output, "server/") == 1 })
 	o.requireSuccess("cluster rotate-ca finish --dir DIR")
 	o.requireSuccess("admin fetch-lineage DIR/lineage.json")
 	o.requireSuccess("cluster set-lineage --dir DIR DIR/lineage.json")

@@ -117,6 +117,9 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 			return errcode.New(errcode.Precondition, "server %s still uses a certificate of the CA that configuration %d retires; renew and publish its certificate first", server, next.Serial)
 		}
 	}
+	if err := o.waitForTakeovers(ctx, state, current, next); err != nil {
+		return err
+	}
 	if len(revoked) == 0 {
 		return nil
 	}

@@ -142,7 +142,7 @@ func (o *Operator) WaitForDrain(ctx context.Context, group topology.GroupID) err
 	return nil
 }
 
-// describeKeptShares returns "" if each server of group has no share, or is down. Such a share may be the only right one of its index.
+// describeKeptShares returns "" if each server and standby of group has no share, or is down. Such a share may be the only right one of its index.
 func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, group topology.GroupID) (remainder string, down []topology.ServerID) {
 	var holders []topology.ServerID
 	var shareCount int64
@@ -158,8 +158,23 @@ func (o *Operator) describeKeptShares(ctx context.Context, state *clusterState, 
 			holders, shareCount = append(holders, server), shareCount+status.RegisteredCount
 		}
 	}
+	for _, machine := range state.listFormerHolders(group) {
+		switch standby := state.FindStandby(machine); {
+		case standby == nil && !state.HasAllStandbys(state.config):
+			return fmt.Sprintf("standby %s has not reported yet", machine), nil
+		// Neither a spare that has lost its takeover nor release 0.5.0 reports its shares.
+		case standby == nil || standby.Disk == 0 || standby.Details.BootID == 0:
+			down = append(down, machine)
+		case standby.Details.RegisteredCount > 0:
+			holders = append(holders, machine)
+			shareCount += standby.Details.RegisteredCount
+		}
+	}
 	if len(holders) > 0 {
 		remainder = fmt.Sprintf("%s remain on %s until the new servers have equal, verified ones", health.FormatCount(shareCount, "share", "shares"), formatServers(holders))
+		if absent := state.Map.ListAbsentServers(); len(absent) > 0 {
+			remainder += fmt.Sprintf("; shares from a repair without redundancy wait for a scrub interval while servers are down, so start, replace or remove %s", formatServers(absent))
+		}
 		if state.Map.HasProtectedShares {
 			remainder += "; those of commits that a restore has lost remain until 'coset admin release-lost-shares --confirm'"
 		}

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -30,7 +28,7 @@ type RestartPlan struct {
 
 // RestartServers restarts servers in batches of at most one server per group and one voter. A batch
 // starts once stopping it is safe and each group's parity covers its server, so that no file loses rank.
-// It ends when its servers are back. Servers that are down are skipped.
+// It ends when its servers are back. Servers that are down are skipped. The standbys of the servers follow last.
 func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
 	state, err := o.fetchLiveState(ctx)
 	if err != nil {
@@ -64,8 +62,15 @@ func (o *Operator) RestartServers(ctx context.Context, plan RestartPlan) error {
 			return err
 		}
 	}
+	standbyCount, err := o.restartStandbys(ctx, plan)
+	if err != nil {
+		return err
+	}
 	return o.commitChange(ctx, func(context.Context) error {
 		o.printLine("Restarted %s.", health.FormatCount(totalCount, "server", "servers"))
+		if standbyCount > 0 {
+			o.printLine("Restarted %s.", health.FormatCount(standbyCount, "standby", "standbys"))
+		}
 		return nil
 	})
 }
@@ -112,19 +117,11 @@ func (o *Operator) waitUntilSafe(ctx context.Context, pending []topology.ServerI
 }
 
 func (o *Operator) restartBatch(ctx context.Context, before *clusterState, batch []topology.ServerID, plan RestartPlan) error {
-	// A failure does not cancel the other restarts, which could leave their servers stopped.
-	var restarts errgroup.Group
+	var machines []topology.ServerID
 	for _, server := range batch {
-		machine := before.Map.GetHolder(server)
-		address, _ := before.config.GetMachineAddress(machine)
-		restarts.Go(func() error {
-			if err := plan.RestartServer(ctx, machine, address); err != nil {
-				return fmt.Errorf("restart %s: %w", machine, err)
-			}
-			return nil
-		})
+		machines = append(machines, before.Map.GetHolder(server))
 	}
-	if err := restarts.Wait(); err != nil {
+	if err := plan.restartMachines(ctx, before.config, machines); err != nil {
 		return err
 	}
 	return o.waitUntilDone(ctx, o.Timeout, func() (string, error) {

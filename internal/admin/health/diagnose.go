@@ -37,9 +37,7 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		addFinding(report.ReducedDimensionSegmentCount > 0,
 			"once all zones are up, run coset rewrite -r --reduced-only on each bucket; replaced segments count until their retention ends",
 			"%s stored below dimension %d", FormatCount(report.ReducedDimensionSegmentCount, "segment is", "segments are"), credentials.GetConfig().Dimension)
-		addFinding(report.ExposedIndexCount >= catalog.ExposureWarningCount,
-			"destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed; or run coset admin renew-shares --retired-disks",
-			"retired disks hold up to %d share indexes of one file, of the %d that reveal nothing", report.ExposedIndexCount, credentials.GetConfig().RandomCount)
+		findings = append(findings, report.listExposureFindings(credentials.GetConfig().RandomCount)...)
 		addFinding(report.Renewal.IsStalled, "start the servers that are down, let moves end and resume repair; the coordinators' logs name the cause",
 			"the renewal of shares has made no progress for 3 days, with %s left", FormatCount(report.Renewal.DueSegmentCount, "segment", "segments"))
 		addFinding(report.UnexportedAuditCount >= catalog.AuditWarningCount,
@@ -64,6 +62,23 @@ func Diagnose(report *Report, credentials *identity.Credentials, now time.Time) 
 		"the certificate of client %s expires on %s", self.Name, self.NotAfter.Format(time.DateOnly))
 	unencrypted, _ := report.CheckEncryption()
 	return append(append(findings, report.ListServerFindings(now)...), unencrypted...)
+}
+
+// listExposureFindings returns at most one finding on the retired disks. toleratedCount share indexes reveal nothing.
+func (r *Report) listExposureFindings(toleratedCount int) []Finding {
+	const destruction = "destroy the disks that coset admin retired-disks lists, and record that with --confirm-destroyed"
+	const finalAction = destruction + "; no renewal undoes what they reveal"
+	problem := "retired disks hold " + catalog.DescribeExposure(r.ExposedIndexCount, toleratedCount)
+	switch {
+	case r.ExposedIndexCount > toleratedCount:
+		return []Finding{{problem, finalAction}}
+	case r.FreeBlockIndexCount > toleratedCount:
+		return []Finding{{"with the renewed rows in their free blocks, retired disks may hold " + catalog.DescribeExposure(r.FreeBlockIndexCount, toleratedCount), finalAction}}
+	case r.ExposedIndexCount >= catalog.ExposureWarningCount:
+		return []Finding{{problem, destruction + "; or run coset admin renew-shares --retired-disks"}}
+	default:
+		return nil
+	}
 }
 
 // AdviseOnQuorum returns the next step for a catalog that does not answer. Voters is then that of the servers' newest map.

@@ -17,6 +17,7 @@ func (r *Report) addCatalogStatus(config *topology.Config, status *catalog.Statu
 	r.Leader, r.Voters = &status.Leader, status.Map.Voters
 	r.ObjectCount, r.LogicalBytes = status.Totals.ObjectCount, status.Totals.LogicalBytes
 	r.ExposedIndexCount, r.UnexportedAuditCount = status.ExposedIndexCount, status.UnexportedAuditCount
+	r.FreeBlockIndexCount = status.FreeBlockIndexCount
 	r.Repair.IsPaused, r.Repair.IsSurveyComplete, r.Healthy = status.Map.Repair.Paused, true, true
 	for index, group := range config.Groups {
 		r.Groups[index].attachReport(group.ID, status)

@@ -56,6 +56,8 @@ type Report struct {
 	HasProtectedShares bool     `json:"has_protected_shares,omitempty"`
 	// ExposedIndexCount is the most share indexes that retired disks may hold of one existing file.
 	ExposedIndexCount int `json:"exposed_share_index_count"`
+	// FreeBlockIndexCount also counts the rows of earlier generations in their free blocks.
+	FreeBlockIndexCount int `json:"free_block_share_index_count"`
 	// SurvivableLosses is a lower bound on how many more servers, chosen in the worst way, can be lost with every file
 	// readable without an operator. It is the lower of the next two, and negative only if a file is unreadable now.
 	SurvivableLosses int `json:"survivable_losses"`

@@ -58,8 +58,22 @@ func (r *Report) addSpares(config *topology.Config, status *catalog.Status) {
 		case !isHolder && status.TermDuration < catalog.GetStandbyTimeout(&config.Timing):
 			spare.State = SpareUnknown
 		}
+		if spare.Problem == "" {
+			spare.Problem = explainMissingSigners(config, status.Map, &spare)
+		}
 		r.Spares = append(r.Spares, spare)
 	}
+}
+
+// explainMissingSigners returns "" unless spare could serve a slot that is down, and its group has too few servers for that.
+// No slot becomes overdue then, so the spare attempts nothing and reports no problem.
+func explainMissingSigners(config *topology.Config, clusterMap *topology.Map, spare *SpareReport) string {
+	group := clusterMap.FindGroup(spare.ID.Group)
+	isNeeded := spare.State == SpareFree || spare.State == SpareStandby && !clusterMap.GetServer(*spare.Server).Up
+	if !isNeeded || group == nil || group.State != topology.GroupActive || group.CountUpServers() >= config.CountTakeoverSigners() {
+		return ""
+	}
+	return fmt.Sprintf("%d servers of %s are up, and a takeover needs %d", group.CountUpServers(), group.ID, config.CountTakeoverSigners())
 }
 
 // StandbyAdvice applies to unreadable files while a machine that has served a slot is a standby.

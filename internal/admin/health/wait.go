@@ -10,6 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -38,6 +40,9 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 			}
 		}
 		if err == nil {
+			err = checkReplacedPrimaries(ctx, cluster, report)
+		}
+		if err == nil {
 			waitForLiveness(ctx, cluster, report)
 			return nil
 		}
@@ -51,6 +56,28 @@ func WaitUntilHealthy(ctx context.Context, cluster *session.Session, timeout tim
 			return err
 		}
 	}
+}
+
+// checkReplacedPrimaries fails if a primary runs while a spare serves its slot, and so is about to get that back, perhaps without its shares.
+// It asks the primaries themselves, because one that has just started has not reported to the catalog yet.
+func checkReplacedPrimaries(ctx context.Context, cluster *session.Session, report *Report) error {
+	var servers []topology.ServerID
+	for _, spare := range report.Spares {
+		if spare.State == SpareServing {
+			servers = append(servers, *spare.Server)
+		}
+	}
+	if len(servers) == 0 {
+		return nil
+	}
+	client := cluster.Transport.NewPrimaryClient()
+	defer client.Close()
+	for _, inspection := range membership.InspectServers(ctx, client, servers, inspectionTimeout) {
+		if inspection.Err == nil && inspection.Status.DiskFailure == "" {
+			report.FindServer(inspection.Server).IsPrimaryReturning = true
+		}
+	}
+	return report.explainDegradation()
 }
 
 // waitForLiveness gives the catalog a bounded time to learn that the live servers of report are up. Until it

@@ -79,6 +79,8 @@ type RetiredDisks struct {
 	UnknownCount  int `json:"unknown_count"`
 	// ExposedIndexCount is the most share indexes of one file on them.
 	ExposedIndexCount int `json:"exposed_share_index_count"`
+	// FreeBlockIndexCount also counts the rows of earlier generations in their free blocks.
+	FreeBlockIndexCount int `json:"free_block_share_index_count"`
 	// ExposedKeyIndexCount counts only those with key blocks of the current generation. It is 0 before the first renewal.
 	ExposedKeyIndexCount int       `json:"exposed_key_index_count"`
 	RestorePoint         time.Time `json:"incomplete_since_restore_to,omitzero"`
@@ -173,6 +175,7 @@ func (r *Report) addRenewal(round *keyrenewal.Round) {
 
 func (r *Report) addRetiredDisks(retired *catalog.RetiredDisks) {
 	r.RetiredDisks = RetiredDisks{Count: len(retired.Disks), ExposedIndexCount: retired.ExposedIndexCount, ExposedKeyIndexCount: retired.ExposedKeyIndexCount, RestorePoint: retired.GetRestorePoint()}
+	r.RetiredDisks.FreeBlockIndexCount = retired.FreeBlockIndexCount
 	for _, disk := range retired.Disks {
 		switch {
 		case disk.DestroyedBy != "":

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"github.com/tinmoor/coset/internal/catalog"
 )
 
 // maxListedCount limits the shared hosts of the text form, and the labs that can read every file without a grant on all buckets.
@@ -22,8 +24,12 @@ func (r *Report) addFindings() {
 	tolerated, disks := r.Thresholds.ServerCount, r.RetiredDisks
 	addIf(len(r.SharedHosts) > 0, "Hosts are shared, so control of %d host(s) gives more than the %d servers that learn nothing.",
 		r.countHostsAboveThreshold(), tolerated)
-	addIf(disks.ExposedIndexCount > 0, "Retired disks may hold %d share index(es) of one file. Whoever has them needs only %d more server(s) or link(s) to learn "+
-		"ciphertext; see coset admin retired-disks.", disks.ExposedIndexCount, max(0, tolerated+1-disks.ExposedIndexCount))
+	addIf(disks.ExposedIndexCount > tolerated, "Retired disks may hold %s. Whoever has them needs no server or link, and no renewal undoes that; "+
+		"see coset admin retired-disks.", catalog.DescribeExposure(disks.ExposedIndexCount, tolerated))
+	addIf(disks.FreeBlockIndexCount > disks.ExposedIndexCount, "With the renewed rows in their free blocks, retired disks may hold %s.",
+		catalog.DescribeExposure(disks.FreeBlockIndexCount, tolerated))
+	addIf(disks.ExposedIndexCount > 0 && disks.ExposedIndexCount <= tolerated, "Retired disks may hold %d share index(es) of one file. Whoever has them needs only %d more server(s) or link(s) to learn "+
+		"ciphertext; see coset admin retired-disks.", disks.ExposedIndexCount, tolerated+1-disks.ExposedIndexCount)
 	addIf(disks.UnknownCount > 0, "The contents of %d retired disk(s) are unknown, and not counted.", disks.UnknownCount)
 	addIf(!disks.RestorePoint.IsZero(), "The catalog was restored to %s, so it lacks the disks that joined and left after that.", disks.RestorePoint.Format(time.RFC3339))
 	addIf(len(r.Entropy.Kernel) > 0, "%d server(s) have no entropy_device, so the secrecy of their repairs rests on ChaCha20 and is not statistical.", len(r.Entropy.Kernel))

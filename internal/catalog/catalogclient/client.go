@@ -78,6 +78,9 @@ func NewClientInZone(transportClient *transport.Client, credentials *identity.Cr
 	}
 }
 
+// GetConfig returns the configuration of the client's credentials.
+func (c *Client) GetConfig() *topology.Config { return c.credentials.GetConfig() }
+
 // GetLineage returns the tracker from which the client takes the voters.
 func (c *Client) GetLineage() *lineage.Tracker { return c.lineage }
 

@@ -124,6 +124,9 @@ type Status struct {
 	Round Round `cbor:"1,keyasint,omitzero"`
 	// IdleDuration is the longest catalog time for which a placement has had work, and has renewed no segment.
 	IdleDuration time.Duration `cbor:"2,keyasint,omitzero"`
+	// DecodingGroups is empty unless the retired disks and the servers that are down have rank k of one generation of some file.
+	// It then names their groups. No round erases those shares.
+	DecodingGroups []topology.GroupID `cbor:"180,keyasint,omitempty"`
 }
 
 // SelectGroup returns the group of placement whose coordinator renews it. The zones take turns, and a group that is mostly down is skipped.

@@ -62,6 +62,9 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.locks.CheckBackup(); err != nil && (mutation.AcceptLostCommits != nil || mutation.ReleaseLostShares != nil) {
 		return nil, err
 	}
+	if err := s.checkStandbyDisks(mutation.ConfirmDisksDestroyed); err != nil {
+		return nil, err
+	}
 	if err := s.grants.VerifyMutation(peer, mutation); err != nil {
 		return nil, err
 	}

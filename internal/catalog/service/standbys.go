@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state"
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -18,6 +19,9 @@ import (
 )
 
 // The leader decides which machine serves a slot, but only among those that have shown that share index in their handshake.
+
+// maxTakeoverIssuerCount is the number of CAs that are trusted during a rotation.
+const maxTakeoverIssuerCount = 2
 
 // standby is the leader's record of a machine that holds no slot.
 type standby struct {
@@ -66,8 +70,48 @@ func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, 
 		if _, err := s.proposeCommand(ctx, &commands.Command{ChangeHolder: change}); err != nil {
 			return nil, errNotServing
 		}
+	} else if err := s.updateStandbyDisk(ctx, summary, peer, report); err != nil {
+		return nil, errNotServing
 	}
 	return update, nil
+}
+
+// updateStandbyDisk keeps the count of exposed shares true for the retired disk that peer reports.
+func (s *Service) updateStandbyDisk(ctx context.Context, summary *state.Summary, peer *identity.Peer, report *catalog.StandbyReport) error {
+	if !summary.Map.HasFormat6() || summary.Map.GetHolder(peer.Server) == peer.GetMachine() {
+		return nil
+	}
+	update := &commands.StandbyDiskUpdate{Server: peer.Server, Disk: report.Disk, ErasedRound: min(report.Details.ErasedRound, summary.Map.EndedRenewalRound)}
+	disk, err := readLocal(s, func(view *queries.View) *catalog.RetiredDisk { return view.GetRetiredDisk(report.Disk) })
+	if err != nil || !update.Changes(disk) {
+		return err
+	}
+	_, err = s.proposeCommand(ctx, &commands.Command{UpdateStandbyDisk: update})
+	return err
+}
+
+// checkStandbyDisks refuses the record that a disk is destroyed while a standby reports it. After a later report, updateStandbyDisk undoes that record.
+func (s *Service) checkStandbyDisks(ids *[]topology.DiskID) error {
+	leader, summary := s.controller.Load(), s.machine.GetSummary()
+	if ids == nil || leader == nil || summary == nil {
+		return nil
+	}
+	for _, standby := range leader.listStandbys(summary) {
+		if standby.Disk != 0 && slices.Contains(*ids, standby.Disk) {
+			return catalog.NewStandbyDiskError(standby.Disk, standby.Machine)
+		}
+	}
+	return nil
+}
+
+// storeReport copies the part of report that the status shows. It bounds what a lying machine adds to that.
+func (s *standby) storeReport(report *catalog.StandbyReport) {
+	s.Disk = report.Disk
+	s.Details = report.Details
+	s.Details.TakeoverIssuers = nil
+	for _, issuer := range report.Details.TakeoverIssuers[:min(len(report.Details.TakeoverIssuers), maxTakeoverIssuerCount)] {
+		s.Details.TakeoverIssuers = append(s.Details.TakeoverIssuers, truncateText(issuer))
+	}
 }
 
 // recordStandbyLocked returns the record of machine, which has just reported.
@@ -92,6 +136,7 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record := c.recordStandbyLocked(summary, spare)
+	record.storeReport(report)
 	record.Slot, record.Problem = report.ClaimedSlot, truncateText(report.Problem)
 	if status := summary.Map.FindSpare(spare); status != nil {
 		record.Slot = &status.Slot // The spare has lost its takeover with its disk.
@@ -126,6 +171,7 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	defer c.mutex.Unlock()
 	// The record of a new holder keeps the free spares from its slot until that is up.
 	record := c.recordStandbyLocked(summary, machine)
+	record.storeReport(report)
 	record.Slot, record.Problem = &server.Slot, ""
 	change := &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
 	if holder == machine || !c.hasUnreadableSegmentLocked(server.Group) {

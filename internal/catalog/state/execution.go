@@ -54,6 +54,8 @@ func (t *execution) executeCommand(command *commands.Command) error {
 		return t.ChangeArbiters(command.ChangeArbiters)
 	case command.ChangeHolder != nil:
 		return t.ChangeHolder(command.ChangeHolder)
+	case command.UpdateStandbyDisk != nil:
+		return t.UpdateStandbyDisk(command.UpdateStandbyDisk)
 	case command.UpdateLocations != nil:
 		return t.UpdateLocations(command.UpdateLocations)
 	case command.RecordLostCommits != nil:

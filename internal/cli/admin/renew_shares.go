@@ -25,7 +25,8 @@ func newRenewSharesCommand(flags *base.Flags) *cobra.Command {
 		Use:   "renew-shares",
 		Short: "Replace the shares of all files, so that old disks cannot be combined with new ones",
 		Long: `Have the servers replace the shares of all files by fresh ones, and erase the old. No client takes part, and no file changes.
-The command returns when every segment that existed at its start is renewed. The work continues if it is interrupted, and obeys the limits of repair.
+The command returns when every segment that existed at its start is renewed, and the running standbys have erased their old shares.
+It fails if retired disks and servers that are down keep enough old shares to decode a file. The work continues if it is interrupted, and obeys the limits of repair.
 
 --servers and --retired-disks select the placements whose files are renewed whole. The keys of all other files are renewed too.`,
 		Args: cobra.NoArgs,

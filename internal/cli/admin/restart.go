@@ -36,6 +36,7 @@ func newRestartCommand(flags *base.Flags) *cobra.Command {
 		})
 	command.Long = `Restart servers in batches of at most one server of each group and one catalog voter. Each batch waits for the check
 of can-stop, for the previous batch to serve again, and until the other servers of its groups are up and lack no share.
+The standbys of those servers follow, and the free spares of whole groups.
 The first failure ends the run. If SCRIPT returns before the server is back, as a reboot does, raise --timeout.`
 	command.Example = `  coset admin restart all --command 'ssh "$COSET_HOST" sudo systemctl restart "coset-server@$COSET_SERVER"'`
 	command.Flags().StringVar(&script, "command", "", "shell `SCRIPT` that restarts the server $COSET_SERVER on $COSET_HOST")

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"slices"
@@ -31,12 +32,16 @@ type retiredDiskDocument struct {
 	IsDestroyed  bool      `json:"destroyed"`
 	DestroyedAt  time.Time `json:"destroyed_at,omitzero"`
 	DestroyedBy  string    `json:"destroyed_by,omitempty"`
+	// Standby is the running machine that still has the disk.
+	Standby string `json:"standby,omitempty"`
 }
 
 type retiredDisksDocument struct {
 	Disks             []retiredDiskDocument `json:"disks"`
 	ExposedIndexCount int                   `json:"exposed_share_index_count"`
-	// ExposedKeyIndexCount counts only the key blocks of the generations in use.
+	// FreeBlockIndexCount also counts the rows of earlier generations in the disks' free blocks.
+	FreeBlockIndexCount int `json:"free_block_share_index_count"`
+	// ExposedKeyIndexCount counts only the key blocks of the generations in use, and those of any that the disks can decode.
 	ExposedKeyIndexCount int       `json:"exposed_key_index_count"`
 	KeysRenewedAt        time.Time `json:"keys_renewed_at,omitzero"`
 	// ToleratedIndexCount is the number of share indexes that reveal nothing of a file.
@@ -50,7 +55,10 @@ func newRetiredDisksCommand(flags *base.Flags) *cobra.Command {
 		Use:   "retired-disks [--confirm-destroyed ID...]",
 		Short: "List the disks that have left the cluster, or record their destruction",
 		Long: `List the disks that have left the cluster, with the most share indexes that they may hold of one file that still exists.
-A disk counts until its destruction is recorded.
+A disk counts until its destruction is recorded, which is refused while a running standby has it.
+
+Each generation of a file is counted by itself. One that a renewal has replaced still counts if it exceeds the secrecy bound.
+A renewal does not overwrite the rows that it erases, so a second count includes the disks' free blocks, and ignores renewals.
 
 The count assumes that a running server has erased the shares that moved away from it. It can be too high: it includes
 the files that were written during the server's outage or during a move. A disk that leaves after a restore of the catalog
@@ -73,10 +81,14 @@ both joined and left after the backup. On a server before release 0.5.0, it can 
 			if err != nil {
 				return err
 			}
-			if isConfirmation && isDryRun {
-				return printPlannedConfirmations(command.OutOrStdout(), retired, ids)
+			standbys, err := fetchStandbyDisks(command.Context(), cluster)
+			if err != nil {
+				return err
 			}
-			document := newRetiredDisksDocument(retired, cluster.Credentials.GetConfig())
+			if isConfirmation && isDryRun {
+				return printPlannedConfirmations(command.OutOrStdout(), retired, standbys, ids)
+			}
+			document := newRetiredDisksDocument(retired, standbys, cluster.Credentials.GetConfig())
 			if isJSON {
 				return base.PrintJSON(command.OutOrStdout(), document)
 			}
@@ -90,13 +102,34 @@ both joined and left after the backup. On a server before release 0.5.0, it can 
 	return command
 }
 
-// printPlannedConfirmations fails as the catalog would if one of ids is not in retired.
-func printPlannedConfirmations(output io.Writer, retired *catalog.RetiredDisks, ids []topology.DiskID) error {
+// fetchStandbyDisks returns the running standbys by their disks. It is empty for a caller who may not read the cluster's status.
+func fetchStandbyDisks(ctx context.Context, cluster *session.Session) (map[topology.DiskID]topology.ServerID, error) {
+	standbys := map[topology.DiskID]topology.ServerID{}
+	if cluster.Credentials.GetSelf().RequireAuditor() != nil {
+		return standbys, nil
+	}
+	status, err := cluster.Catalog.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, standby := range status.Standbys {
+		if standby.Disk != 0 {
+			standbys[standby.Disk] = standby.Machine
+		}
+	}
+	return standbys, nil
+}
+
+// printPlannedConfirmations fails as the catalog would if one of ids is not in retired, or is in standbys.
+func printPlannedConfirmations(output io.Writer, retired *catalog.RetiredDisks, standbys map[topology.DiskID]topology.ServerID, ids []topology.DiskID) error {
 	var plan strings.Builder
 	for _, id := range ids {
 		index := slices.IndexFunc(retired.Disks, func(disk catalog.RetiredDisk) bool { return disk.ID == id })
 		if index < 0 {
 			return catalog.NewNotRetiredError(id)
+		}
+		if machine, isInUse := standbys[id]; isInUse {
+			return catalog.NewStandbyDiskError(id, machine)
 		}
 		fmt.Fprintf(&plan, "Would record disk %s of %s as destroyed.\n", catalog.FormatDiskID(id), cmp.Or(retired.Disks[index].GetServerName(), "an unknown server"))
 	}
@@ -115,9 +148,10 @@ func parseDiskIDs(arguments []string) (ids []topology.DiskID, err error) {
 	return ids, nil
 }
 
-func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Config) *retiredDisksDocument {
+func newRetiredDisksDocument(retired *catalog.RetiredDisks, standbys map[topology.DiskID]topology.ServerID, config *topology.Config) *retiredDisksDocument {
 	document := &retiredDisksDocument{Disks: []retiredDiskDocument{}, ExposedIndexCount: retired.ExposedIndexCount, ToleratedIndexCount: config.RandomCount}
 	document.RestorePoint, document.ExposedKeyIndexCount = retired.GetRestorePoint(), retired.ExposedIndexCount
+	document.FreeBlockIndexCount = max(retired.FreeBlockIndexCount, retired.ExposedIndexCount)
 	if retired.KeysRenewedAt != 0 {
 		document.KeysRenewedAt, document.ExposedKeyIndexCount = retired.KeysRenewedAt.ToTime(), retired.ExposedKeyIndexCount
 	}
@@ -128,6 +162,9 @@ func newRetiredDisksDocument(retired *catalog.RetiredDisks, config *topology.Con
 		}
 		if disk.Server != nil {
 			entry.ShareIndex = &disk.ShareIndex
+		}
+		if machine, isInUse := standbys[disk.ID]; isInUse {
+			entry.Standby = machine.String()
 		}
 		if entry.IsDestroyed {
 			entry.DestroyedAt = disk.DestroyedAt.ToTime()
@@ -156,15 +193,28 @@ func (d *retiredDisksDocument) printTable(output io.Writer) error {
 		case disk.Server == "":
 			state = "unknown, and not counted"
 		}
+		if disk.Standby != "" {
+			state = "in use by the running standby " + disk.Standby + "; " + state
+		}
 		if disk.Server == "" {
 			retiredAt = "before the upgrade"
 		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", disk.ID, cmp.Or(disk.Server, "-"), retiredAt, cmp.Or(disk.Reason, "-"), state)
 	}
-	fmt.Fprintf(table, "\nExposed share indexes of any one file: at most %d, of the %d that reveal nothing.\n", d.ExposedIndexCount, d.ToleratedIndexCount)
+	fmt.Fprintf(table, "\nExposed share indexes of any one file: %s.\n", d.describeCount(d.ExposedIndexCount))
+	if d.FreeBlockIndexCount > d.ExposedIndexCount {
+		fmt.Fprintf(table, "With the renewed rows in the disks' free blocks: %s.\n", d.describeCount(d.FreeBlockIndexCount))
+	}
 	if !d.KeysRenewedAt.IsZero() {
 		fmt.Fprintf(table, "Of its key since the renewal of %s: at most %d.\n", d.KeysRenewedAt.Format(time.DateOnly), d.ExposedKeyIndexCount)
 	}
 	fmt.Fprint(table, base.DescribeUnrecordedDisks(d.RestorePoint))
 	return table.Flush()
+}
+
+func (d *retiredDisksDocument) describeCount(indexCount int) string {
+	if indexCount > d.ToleratedIndexCount {
+		return fmt.Sprintf("at most %d, which exceeds the secrecy bound of %d", indexCount, d.ToleratedIndexCount)
+	}
+	return fmt.Sprintf("at most %d, of the %d that reveal nothing", indexCount, d.ToleratedIndexCount)
 }

@@ -68,7 +68,7 @@ func TestSecrecyReportFollowsTheCluster(t *testing.T) {
 		require.Equal(t, []string{"lab backup"}, readers)
 		require.Len(t, report.LimitedKeys, 2)
 		require.EqualValues(t, 1, report.ReducedSegmentCount)
-		require.Equal(t, secrecy.RetiredDisks{Count: 1, ExposingCount: 1, ExposedIndexCount: 1}, report.RetiredDisks)
+		require.Equal(t, secrecy.RetiredDisks{Count: 1, ExposingCount: 1, ExposedIndexCount: 1, FreeBlockIndexCount: 1}, report.RetiredDisks)
 		require.Len(t, report.Entropy.Unknown, 15)
 		text := clitest.RunSuccessfully(t, "admin", "secrecy-report")
 		for _, finding := range report.Findings {

@@ -52,6 +52,8 @@ type checkRun struct {
 	requiredServers []topology.ServerID
 	// isLimitedToVerifiable selects the segments with unverified shares and enough verified ones.
 	isLimitedToVerifiable bool
+	// includesFullPlacements adds those that all servers of the placement hold; see topology.Map.AcceptsUnverifiedShares.
+	includesFullPlacements bool
 	// followsRebuild is that of planner.Batch.
 	followsRebuild bool
 	// comparedServers, if set, are the only holders: the source of a move and its successor.

@@ -94,3 +94,9 @@ func (c *CodewordChecker) recheckFinding(ctx context.Context, isCoordinator bool
 	}
 	return true
 }
+
+// HasFinding reports whether this server's copy of the progress store has a finding on the segment id.
+func (c *CodewordChecker) HasFinding(id segment.ID) bool {
+	_, exists := c.progressStore.getContents().findFinding(id)
+	return exists
+}

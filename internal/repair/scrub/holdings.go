@@ -119,7 +119,8 @@ func (r *checkRun) findBatches(ctx context.Context, entries []*catalog.IndexEntr
 		r.isComplete = r.isComplete && !slices.ContainsFunc(held.holders, failures.IsExcluded)
 		held.holders = slices.DeleteFunc(held.holders, failures.IsExcluded)
 		held.unverified = intersectServers(held.unverified, held.holders)
-		if r.isLimitedToVerifiable && (len(held.unverified) == 0 || held.lacksVerifiedHolders(r.config)) {
+		isAcceptable := r.includesFullPlacements && len(planner.RemoveServers(r.requiredServers, held.holders)) == 0
+		if r.isLimitedToVerifiable && (len(held.unverified) == 0 || held.lacksVerifiedHolders(r.config) && !isAcceptable) {
 			continue
 		}
 		// A share takes part in an equation only if the others determine it.

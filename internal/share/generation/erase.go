@@ -23,8 +23,10 @@ type rejection struct {
 	hasBlocks, hasOriginalKey, hasStoredRows bool
 	rowFiles                                 []rowfile.File
 	// isErasable means that the server has the decided generation. replacement then has its rows, if hasStoredRows.
-	isErasable  bool
-	replacement *rowfile.File
+	isErasable bool
+	// hasDecidedRows is isErasable without the need for the decided key block.
+	hasDecidedRows bool
+	replacement    *rowfile.File
 }
 
 func (r *rejection) changesShare() bool {
@@ -35,6 +37,7 @@ func (s Store) findRejection(id segment.ID, state *keytable.State, decision segm
 	stored, isStored := s.shares.Stat(id)
 	rows, file := s.findRows(id, &stored, decision.Generation.RowHash)
 	r.isErasable, r.replacement = rows.Length > 0 && state.HasGeneration(decision.Generation), file
+	r.hasDecidedRows = rows.Length > 0
 	r.hasBlocks = slices.ContainsFunc(state.Blocks, func(block keytable.Block) bool { return isSuperseded(block.Generation, decision) })
 	r.hasOriginalKey = (isStored || s.shares.IsQuarantined(id)) && !state.IsOriginalErased && isSuperseded(segment.Generation{}, decision)
 	r.hasStoredRows = isStored && stored.RowHash != decision.Generation.RowHash
@@ -83,7 +86,7 @@ func (s Store) EraseSuperseded(statements []keyrenewal.Statement) error {
 				changeCount++
 			}
 		}
-		if err := s.eraseChunk(statements[:count]); err != nil {
+		if err := s.eraseChunk(statements[:count], func(r *rejection) bool { return r.isErasable }); err != nil {
 			return err
 		}
 		statements = statements[count:]
@@ -91,15 +94,36 @@ func (s Store) EraseSuperseded(statements []keyrenewal.Statement) error {
 	return nil
 }
 
+// EraseObsoleteKeys is EraseSuperseded for a few shares that have the decided rows, but lack the decided key block.
+func (s Store) EraseObsoleteKeys(statements []keyrenewal.Statement) error {
+	return s.eraseChunk(statements, func(r *rejection) bool { return r.hasDecidedRows })
+}
+
+// SelectObsoleteRows returns the stored shares that lack the rows of their statement's decision, which is still this server's latest,
+// and that have no generation of a later batch.
+func (s Store) SelectObsoleteRows(statements []keyrenewal.Statement) (ids []segment.ID) {
+	for _, statement := range statements {
+		decision := statement.Decision
+		state := s.table.GetState(statement.ID)
+		r := s.findRejection(statement.ID, &state, decision)
+		hasLaterBlock := slices.ContainsFunc(state.Blocks, func(block keytable.Block) bool { return block.Generation.Number > decision.Number })
+		if decision.Number != 0 && state.Decision == decision && r.hasStoredRows && !r.hasDecidedRows && !hasLaterBlock {
+			ids = append(ids, statement.ID)
+		}
+		state.Clear()
+	}
+	return ids
+}
+
 // eraseChunk tests and erases under the table's lock, so that no decision is accepted in between.
-func (s Store) eraseChunk(statements []keyrenewal.Statement) error {
+func (s Store) eraseChunk(statements []keyrenewal.Statement, isSelected func(*rejection) bool) error {
 	return s.updateTable(keyrenewal.ListIDs(statements), func(states []*keytable.State) error {
 		var blankedIDs []segment.ID
 		var promoted, erased []rowfile.File
 		for index, state := range states {
 			id, decision := statements[index].ID, statements[index].Decision
 			r := s.findRejection(id, state, decision)
-			if state.Decision != decision || !r.isErasable || slices.Contains(states[:index], state) {
+			if state.Decision != decision || !isSelected(&r) || slices.Contains(states[:index], state) {
 				continue
 			}
 			state.Blocks = slices.DeleteFunc(state.Blocks, func(block keytable.Block) bool { return isSuperseded(block.Generation, decision) })

@@ -43,6 +43,8 @@ type Options struct {
 	ProbeServer func(context.Context, topology.ServerID, *shareapi.ProbeRequest) (*shareapi.ProbeResponse, error)
 	// IsFull reports whether the disk needs the space of the quarantined shares.
 	IsFull func() bool
+	// IsStandby, if set, reports whether another machine holds this server's slot.
+	IsStandby func() bool
 	// MayHoldForeignShares, if set, reports whether the store may hold shares of another catalog than the one that answers.
 	MayHoldForeignShares func() bool
 	// CompareShares returns the keys of lengths whose shares are equal up to those lengths on this server and on successor, a server of placement.
@@ -203,6 +205,11 @@ func (c *Collector) ObserveProbe(ids []segment.ID) (isHidden map[segment.ID]bool
 func (c *Collector) isStored(id segment.ID) bool {
 	_, isStored := c.Store.Stat(id)
 	return isStored
+}
+
+// EraseObsoleteShares erases stored shares whose generation a quorum has rejected. Repair can write them again.
+func (c *Collector) EraseObsoleteShares(ids []segment.ID) error {
+	return c.eraseShares(store.Erasure{Moved: ids})
 }
 
 // eraseShares is the only caller of store.Store.Erase.

@@ -57,7 +57,8 @@ func (c *Collector) eraseMovedShares(ctx context.Context, shares []*dueShare) (r
 
 // verifyMoves returns the segments whose successor has a verified share that equals this server's, and queues the comparisons
 // that are still needed. The successor's mark alone is no evidence: three lying holders can get a wrong share verified. It
-// suffices only where this server has no verified share, because the same check could replace an unverified one.
+// suffices only where this server has no verified share, because the same check could replace an unverified one, and on a standby.
+// No job reaches a standby, so the holder of its slot makes the comparison, and keeps its own share if that differs.
 func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[segment.ID]bool {
 	config, self, clusterMap := c.Credentials.GetConfig(), c.Credentials.GetSelf(), c.Catalog.GetCachedMap()
 	if clusterMap == nil {
@@ -72,13 +73,14 @@ func (c *Collector) verifyMoves(ctx context.Context, shares []*dueShare) map[seg
 		}
 	}
 	isVerified := map[segment.ID]bool{}
+	isStandby := c.IsStandby != nil && c.IsStandby()
 	for key, moved := range moves {
 		var equal []segment.ID
 		for _, share := range c.selectVerifiedShares(ctx, key.successor, moved) {
 			// Of an extent, only the committed rows that this server has verified are compared.
 			info, _ := c.Store.Stat(share.id)
 			comparedLength := min(info.VerifiedLength, cmp.Or(share.statement.ShareLength, info.Length))
-			if comparedLength == 0 {
+			if comparedLength == 0 || isStandby {
 				share.equalPlacement = key.placement
 			}
 			if share.equalPlacement == key.placement {

@@ -27,7 +27,7 @@ func (t *Rules) StorePlacementHistories() {
 	}
 	for _, placement := range slices.Sorted(maps.Keys(t.histories)) {
 		history, key := t.histories[placement], schema.MakePlacementHistoryKey(placement)
-		if t.Cluster.Map.FindPlacement(placement) != nil && len(history.FormerTargets)+len(history.Disks) > 0 {
+		if t.Cluster.Map.FindPlacement(placement) != nil && len(history.FormerTargets)+len(history.Disks)+len(history.Superseded) > 0 {
 			t.StoreRecord(key, history)
 		} else if t.LoadRecord(key, new(schema.PlacementHistory)) {
 			t.DeleteRecord(key)

@@ -68,12 +68,15 @@ func (t *Rules) hasRetiredHolder(placement topology.PlacementID) bool {
 	return false
 }
 
-// endRound also forgets the disks that have only rows from before a placement's round.
+// endRound also moves the disks that have only rows from before a placement's round out of the count of the present generation.
 func (t *Rules) endRound() {
 	round := &t.EditCluster().Renewal
 	round.IsRunning, round.RunningSince, round.CompletedStartTime, round.CompletedRowsStartTime = false, 0, round.StartTime, round.AllRowsStartTime
 	for _, placement := range t.Cluster.Map.Placements {
 		if rowRound := t.GetPlacementTotals(placement.ID).RowRound; rowRound != 0 {
+			if t.HasFormat6() && rowRound > t.Cluster.Map.EndedRenewalRound {
+				t.recordSupersededGeneration(placement.ID, rowRound)
+			}
 			maps.DeleteFunc(t.getPlacementHistory(placement.ID).Disks, func(_ topology.DiskID, lastSequence uint64) bool { return lastSequence < rowRound })
 		}
 	}
@@ -99,6 +102,10 @@ func (t *Rules) AdvanceRenewal() {
 	}
 	if t.Cluster.Renewal.IsRunning && !slices.ContainsFunc(t.Cluster.Map.Placements, hasWork) {
 		t.endRound()
+	}
+	// This also covers a round that ended before format 6.
+	if !t.Cluster.Renewal.IsRunning && t.Cluster.Map.IsRenewalRunning() {
+		t.EditCluster().Map.EndedRenewalRound = t.Cluster.Map.RenewalRound
 	}
 	if interval := t.Config.Timing.GetRenewalInterval(); interval > 0 && t.Counters.Clock-t.Cluster.Renewal.StartClock >= interval {
 		t.startRound()

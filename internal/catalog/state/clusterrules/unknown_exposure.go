@@ -87,10 +87,8 @@ func (t *Rules) ExposeDownServers() {
 }
 
 func (t *Rules) listDownDisks() (ids []topology.DiskID) {
-	for _, server := range t.Config.ListServers() {
-		if status := t.Cluster.Map.GetServer(server); !status.Up && status.Disk != 0 {
-			ids = append(ids, status.Disk)
-		}
+	for _, server := range t.Cluster.Map.ListAbsentServers() {
+		ids = append(ids, t.Cluster.Map.GetServer(server).Disk)
 	}
 	return ids
 }

@@ -43,6 +43,8 @@ type Command struct {
 	MergeRevocations  *RevocationSurvey `cbor:"90,keyasint,omitempty"`
 	ChangeArbiters    *ArbiterChange    `cbor:"13,keyasint,omitempty"`
 	ChangeHolder      *HolderChange     `cbor:"100,keyasint,omitempty"`
+	// UpdateStandbyDisk needs format 6.
+	UpdateStandbyDisk *StandbyDiskUpdate `cbor:"180,keyasint,omitempty"`
 	// ConfirmedTime is the median of the voters' wall clocks, or 0 if the leader has no recent one. Locks depend on no other time.
 	ConfirmedTime objectlock.Time   `cbor:"110,keyasint,omitempty"`
 	MergeLocks    *LockSurvey       `cbor:"112,keyasint,omitempty"`
@@ -123,6 +125,18 @@ type HolderChange struct {
 	MapVersion uint64 `cbor:",omitempty"`
 	// IsForced allows the change although Server is up.
 	IsForced bool `cbor:",omitempty"`
+}
+
+// StandbyDiskUpdate states that a running standby of Server has Disk. ErasedRound is that of its catalog.StandbyDetails.
+type StandbyDiskUpdate struct {
+	Server      topology.ServerID
+	Disk        topology.DiskID
+	ErasedRound uint64 `cbor:",omitempty"`
+}
+
+// Changes reports whether the update is news for disk, which is the catalog's record of u.Disk.
+func (u *StandbyDiskUpdate) Changes(disk *catalog.RetiredDisk) bool {
+	return disk.Server != nil && *disk.Server == u.Server && (disk.DestroyedBy != "" || disk.ErasedRound < u.ErasedRound)
 }
 
 // ArbiterChange replaces the arbiter record, unless its index is no longer PreviousIndex. Next gets the command's log index.

@@ -1,6 +1,7 @@
 package queries
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -65,7 +66,10 @@ func (v *View) GetStatus() *catalog.Status {
 		}
 	}
 	status.BlockedBuckets = v.ListBlockedBuckets(catalog.MaxListLimit)
-	_, status.ExposedIndexCount = v.findExposingDisks(CollectCurrentDisks(status.Map), 0)
+	exposure := v.measureExposure(cluster)
+	status.ExposedIndexCount = exposure.indexCount
+	status.FreeBlockIndexCount = exposure.freeBlockIndexCount
+	status.Renewal.DecodingGroups = slices.Sorted(maps.Keys(exposure.decodingGroups))
 	return status
 }
 
