@@ -108,6 +108,8 @@ type Status struct {
 	// JoiningServers is set on the leader. It lists the servers of the learners that make progress, the most advanced first,
 	// and then those that have just answered an invitation.
 	JoiningServers []topology.ServerID
+	// SlowLearners is set on the leader. It lists the servers that receive their snapshot at a low rate.
+	SlowLearners []topology.ServerID
 	// SlowVoters have had much longer delays than the others for some seconds, as most voters see it.
 	SlowVoters []quorum.MemberID
 }

@@ -40,6 +40,9 @@ const (
 // maxLearnerLag is the number of entries by which a learner may trail when it is promoted.
 const maxLearnerLag = 1000
 
+// minChunkRate is the number of snapshot chunks per election timeout below which a learner is slow. That is 4 MiB/s.
+const minChunkRate = 2
+
 // JoinError is the failure of a change of the voters that particular servers have caused.
 type JoinError struct {
 	// Servers have refused to join, or are late.
@@ -63,6 +66,9 @@ type invitation struct {
 type learnerProgress struct {
 	// chunkCount is the most chunks of one snapshot that the learner has acknowledged.
 	chunkCount uint64
+	// sentChunkCount counts the chunks that it has acknowledged since startTime.
+	sentChunkCount int64
+	startTime      time.Time
 	// position grows with each chunk and entry that the learner acknowledges.
 	position   uint64
 	isCaughtUp bool
@@ -74,7 +80,7 @@ type learnerProgress struct {
 func (n *node) observeLearnerLocked(learner quorum.MemberID) *learnerProgress {
 	record := n.learners[learner]
 	if record == nil {
-		record = &learnerProgress{progressTime: time.Now(), awaitedTime: time.Now()}
+		record = &learnerProgress{startTime: time.Now(), progressTime: time.Now(), awaitedTime: time.Now()}
 		n.learners[learner] = record
 	}
 	progress, _ := n.getProgressLocked(learner)
@@ -108,6 +114,28 @@ func (n *node) listJoiningServersLocked() []topology.ServerID {
 	}
 	slices.SortFunc(servers[len(learners):], topology.ServerID.Compare)
 	return servers
+}
+
+// listSlowLearnersLocked returns Status.SlowLearners.
+func (n *node) listSlowLearnersLocked() (servers []topology.ServerID) {
+	for _, learner := range n.log.Applied.Membership.Learners {
+		record := n.observeLearnerLocked(learner)
+		timeoutCount := int64(time.Since(record.startTime) / n.getElectionTimeout())
+		if !record.isCaughtUp && timeoutCount >= joinTimeoutFactor && record.sentChunkCount < minChunkRate*timeoutCount {
+			servers = append(servers, learner.GetServer())
+		}
+	}
+	return servers
+}
+
+// AddLearners lets servers join as learners, without a change of the voters. It returns once they have caught up or one is late.
+func (h *Host) AddLearners(ctx context.Context, servers []topology.ServerID) error {
+	n, err := h.getNode()
+	if err != nil {
+		return err
+	}
+	_, err = n.prepareLearners(ctx, servers)
+	return err
 }
 
 // prepareLearners returns once each of servers runs a learner that follows the log closely.

@@ -143,6 +143,7 @@ func (n *node) recordChunkLocked(request *snapshotRequest) error {
 	}
 	if slices.Contains(n.log.Applied.Membership.Learners, request.To) {
 		record := n.observeLearnerLocked(request.To)
+		record.sentChunkCount++
 		record.chunkCount = max(record.chunkCount, uint64(request.Sequence))
 	}
 	return nil

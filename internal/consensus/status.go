@@ -28,7 +28,7 @@ func (h *Host) GetStatus() Status {
 	return Status{}
 }
 
-// GetBriefStatus is GetStatus without Progress, JoiningServers and SlowVoters, which take a tenth of a busy leader's CPU time.
+// GetBriefStatus is GetStatus without Progress and the lists of servers, which take a tenth of a busy leader's CPU time.
 func (h *Host) GetBriefStatus() (status Status) {
 	if n := h.current.Load(); n != nil {
 		_ = n.withLock(func() error { status = n.getBriefStatusLocked(); return nil })
@@ -62,6 +62,7 @@ func (n *node) getStatus() (status Status) {
 		if n.isLeader {
 			status.Progress = n.listProgressLocked()
 			status.JoiningServers = n.listJoiningServersLocked()
+			status.SlowLearners = n.listSlowLearnersLocked()
 		}
 		for voter, since := range n.peers.slowSince {
 			if time.Since(since) > slowReportFactor*n.getElectionTimeout() && !n.peers.isOnlyDistant(voter, n.identity.Member, n.options.Lineage.GetState().Config) {

@@ -52,6 +52,22 @@ func TestFullClusterReplacesADeadVoterIfTheCatalogFits(t *testing.T) {
 	})
 }
 
+// enlargeCatalog adds delete markers with long keys, about 13 MB of tables.
+func enlargeCatalog(t *testing.T, cluster *clustertest.Cluster) {
+	const keyLength, deleteMarkerCount = 900, 7000
+	versioning := catalog.ConfigureBucketRequest{Name: bucket, Versioning: new(catalog.VersioningEnabled)}
+	require.NoError(t, cluster.Session.Catalog.ConfigureBucket(t.Context(), versioning))
+	deletions := make([]coset.Deletion, deleteMarkerCount)
+	for index := range deletions {
+		deletions[index].Key = hex.EncodeToString(clienttest.GenerateData(fmt.Sprint(index), keyLength/2))
+	}
+	client := clienttest.Open(t, cluster, coset.Options{})
+	for batch := range slices.Chunk(deletions, catalog.MaxListLimit) {
+		_, err := client.DeleteObjects(t.Context(), bucket, batch)
+		require.NoError(t, err)
+	}
+}
+
 // smallDiskFS reports a disk of totalBytes.
 type smallDiskFS struct {
 	vfs.FS
@@ -66,22 +82,12 @@ func (f smallDiskFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 
 // A voter of this catalog needs more than 5% of a disk.
 func TestFullClusterWithALargeCatalogReplacesADeadVoterAtDefaultSettings(t *testing.T) {
-	const diskBytes, keyLength, deleteMarkerCount = 512 << 20, 900, 7000
+	const diskBytes = 512 << 20
 	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, _ *config.Server, options *server.Options) {
 		options.FS = smallDiskFS{options.FS, diskBytes}
 	}}
 	runWithOldVersion(t, options, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
-		versioning := catalog.ConfigureBucketRequest{Name: bucket, Versioning: new(catalog.VersioningEnabled)}
-		require.NoError(t, cluster.Session.Catalog.ConfigureBucket(t.Context(), versioning))
-		deletions := make([]coset.Deletion, deleteMarkerCount)
-		for index := range deletions {
-			deletions[index].Key = hex.EncodeToString(clienttest.GenerateData(fmt.Sprint(index), keyLength/2))
-		}
-		client := clienttest.Open(t, cluster, coset.Options{})
-		for batch := range slices.Chunk(deletions, catalog.MaxListLimit) {
-			_, err := client.DeleteObjects(t.Context(), bucket, batch)
-			require.NoError(t, err)
-		}
+		enlargeCatalog(t, cluster)
 		time.Sleep(15 * time.Second)
 		for _, id := range cluster.GetConfig().ListServers() {
 			cluster.SetFreeBytes(cluster.GetServer(id).Store.GetMonitor().GetSpace().ReservedBytes-1, id.String())

@@ -16,7 +16,9 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/clustertest/memnet"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 )
@@ -92,6 +94,30 @@ func TestPutWaitsForSlowNewVoters(t *testing.T) {
 		assert.Less(t, time.Since(startTime), creationDelay+10*time.Second)
 		killGroupPlusTwoVoters(t, cluster, dead)
 		requireKey(t, cluster, "new")
+	})
+}
+
+// The first learner would need minutes, although it acknowledges a chunk every 5 s.
+func TestSlowLearnerGivesWayToAFasterOne(t *testing.T) {
+	runWithOldVersion(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster, _ []string) {
+		enlargeCatalog(t, cluster)
+		leader := cluster.WaitForLeader()
+		servers := cluster.GetConfig().ListGroupServers((leader.Group + 1) % 5)
+		for _, candidate := range servers[1:13] {
+			cluster.GetHost(candidate).SetLink(memnet.Link{BitsPerSecond: 1_700_000})
+		}
+		cluster.Kill(servers[14].String())
+		var learners []quorum.MemberID
+		cluster.WaitUntil(10*time.Second, "a learner joins", func() bool {
+			learners = cluster.GetServer(leader).CatalogService.GetConsensusStatus().Membership.Learners
+			return len(learners) > 0
+		})
+		for _, candidate := range servers[1:13] {
+			if candidate != learners[0].GetServer() {
+				cluster.GetHost(candidate).SetLink(memnet.Link{})
+			}
+		}
+		cluster.WaitUntil(15*time.Second, "the dead voter is replaced", func() bool { return !slices.Contains(listVoters(t, cluster), servers[14]) })
 	})
 }
 

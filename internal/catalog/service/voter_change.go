@@ -27,6 +27,8 @@ const (
 	voterRetryDelay = 500 * time.Millisecond
 	// joinFailureLifetime is how long other servers are preferred to one that has failed to join.
 	joinFailureLifetime = 2 * time.Minute
+	// substituteTimeout is how long a substitute is awaited. It stays a learner for a while longer, and may still overtake.
+	substituteTimeout = 10 * time.Second
 	// A voter that keeps delaying writes is replaced even if it responds in between. Its delays add up to at most
 	// maxAccumulatedDelay, and are forgotten delayDecayDivisor times as slowly.
 	maxAccumulatedDelay = 2 * urgentReplacementDelay
@@ -60,6 +62,8 @@ type voterChanger struct {
 	latest               *voterChange
 	cancelLatest         context.CancelFunc
 	plannedAt, steppedAt time.Duration
+	// substitutedAt holds the time at which each slow learner last got a substitute.
+	substitutedAt map[topology.ServerID]time.Duration
 	// accumulatedDelays holds, for each voter, the recent time for which it was unresponsive while the catalog would not have
 	// survived the loss of a group plus 2 servers.
 	accumulatedDelays map[quorum.MemberID]time.Duration
@@ -96,7 +100,36 @@ func (c *controller) updateVoters(ctx context.Context, summary *state.Summary, s
 	haveVotersReturned := changer.latest.isUrgent && survivesGroupLoss && len(changer.accumulatedDelays) == 0
 	if haveVotersReturned || change != nil && change.supersedes(changer.latest) {
 		changer.cancelLatest()
+	} else {
+		c.inviteSubstitutes(ctx, planner)
 	}
+}
+
+// inviteSubstitutes lets another server join beside each slow learner of the running change. The plan takes whichever is further,
+// so a slow disk or link gives way, and a copy that is slow on every server still ends.
+func (c *controller) inviteSubstitutes(ctx context.Context, planner *voterPlanner) {
+	changer := &c.voters
+	maps.DeleteFunc(changer.substitutedAt, func(_ topology.ServerID, startTime time.Duration) bool { return c.now-startTime > joinFailureLifetime })
+	slow := slices.DeleteFunc(slices.Clone(planner.status.SlowLearners), func(server topology.ServerID) bool {
+		_, hasSubstitute := changer.substitutedAt[server]
+		return hasSubstitute || !slices.Contains(changer.latest.added, server)
+	})
+	if len(slow) == 0 {
+		return
+	}
+	if changer.substitutedAt == nil {
+		changer.substitutedAt = map[topology.ServerID]time.Duration{}
+	}
+	for _, server := range slow {
+		changer.substitutedAt[server] = c.now
+	}
+	substitutes := planner.selectSubstitutes(slow)
+	c.service.options.Logger.Warn("new catalog voters are slow to copy the catalog", "servers", slow, "substitutes", substitutes)
+	changer.task.Go(func() {
+		ctx, cancel := context.WithTimeout(ctx, substituteTimeout)
+		defer cancel()
+		_ = c.service.host.AddLearners(ctx, substitutes) // The running change goes on in any case.
+	})
 }
 
 // updateWritePermit lets writes proceed only while the responsive voters survive the loss of a group plus 2 servers. No timeout

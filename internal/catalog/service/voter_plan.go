@@ -2,6 +2,7 @@ package service
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -118,6 +119,24 @@ func (p *voterPlanner) planChange() *voterChange {
 		return nil
 	}
 	return change
+}
+
+// selectSubstitutes returns the servers that the running change would need if those in slow had failed.
+func (p *voterPlanner) selectSubstitutes(slow []topology.ServerID) []topology.ServerID {
+	status := *p.status
+	status.JoiningServers = subtractServers(status.JoiningServers, slow)
+	alternative := *p
+	alternative.status = &status
+	alternative.joinFailures = map[topology.ServerID]time.Time{}
+	maps.Copy(alternative.joinFailures, p.joinFailures)
+	for _, server := range slow {
+		alternative.joinFailures[server] = time.Now()
+	}
+	change := alternative.planChange()
+	if change == nil {
+		return nil
+	}
+	return subtractServers(change.added, p.latestChange.added)
 }
 
 func (p *voterPlanner) compareUnresponsiveDurations(a, b topology.ServerID) int {

@@ -12,6 +12,6 @@ The planner avoids servers that have failed or that the leader cannot reach, and
 
 **Cost.** A late server and its substitute may both receive the catalog.
 
-**What remains.** A learner that is slow, but acknowledges a chunk every 10 s, gets no substitute.
+**What remains.** A substitute has 40 s to overtake a slow learner, so one that becomes slow late in a large copy stays.
 
-**Tests.** `TestFailingRejoinDelaysNoReplacement`, `TestLateLearnerIsNamedAndDelaysNoOtherChange`, `TestPlanPrefersJoiningServersAndAvoidsFailedOnes`
+**Tests.** `TestFailingRejoinDelaysNoReplacement`, `TestSlowLearnerGivesWayToAFasterOne`, `TestLateLearnerIsNamedAndDelaysNoOtherChange`, `TestPlanPrefersJoiningServersAndAvoidsFailedOnes`
