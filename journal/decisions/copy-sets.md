@@ -19,12 +19,13 @@ dry run and clients of 0.5.0 needed no new mechanism.
 A copied part is recorded by its own mutation before its transfer. At the completion it would be too late: the unfinished upload has the bytes, and 10,000 sources would be resolved in one entry.
 A commit whose source was purged meanwhile is refused. The leader checks that the caller may read the source, or any lab could block any purge.
 
-**Cost.** Five records for each side of the first such copy, one more log entry for each copied part, and one read for each shared copy, each death of a last source and each end of an upload. A lab that may read a file can keep its
+**Cost.** Five records for each side of the first such copy, one more log entry for each copied part, and one read for each shared copy, each delete, each death of a last source and each end of an upload. A lab that may read a file can keep its
 purge unconfirmed, by keeping a copy; that is the purpose.
 
 **Limits.**
 - Copies that release 0.5.0 encoded again have no record, and neither have those of its clients and gateways. Rewrites of any client have one.
-- An S3 move across buckets is a copy and a delete. The purge of the old name finds every copy. That of the new name misses those made before the move.
+- An S3 move across buckets is a copy and a delete. The delete makes the version's last whole copy the same file, if the same lab has made it. After another lab's copy between the two,
+  or a delete by version ID, the purge of the new name misses the earlier copies. That of the old name finds every copy.
 - A copied part that is replaced, or not selected, still counts.
 - A copy that a restore brings back from the lock log joins a set only if it has one source, and the restored catalog has that.
 

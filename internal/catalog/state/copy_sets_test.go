@@ -124,6 +124,21 @@ func TestPurgeNamesEveryEncodedCopy(t *testing.T) {
 	require.Empty(t, h.purgeName(patient))
 }
 
+func TestCopyAndDeleteByOneLabIsMove(t *testing.T) {
+	for deleter, expected := range map[string][]string{"lab": {"archive/earlier"}, "other-lab": nil} {
+		h := newCopyHarness(t)
+		h.commitKind("inbox", 2)
+		for _, key := range []string{"earlier", "patient"} {
+			h.requireCode(errcode.OK, h.makeEncodedCopy(inTestBucket("inbox"), inOtherBucket(key), false))
+		}
+		deletion := h.newCommand(makeDelete("inbox"))
+		deletion.Request.Caller = deleter
+		require.NoError(t, h.applyCommand(deletion).GetError())
+		h.advanceClock(2 * testRetention)
+		require.Equal(t, expected, h.purgeName(inOtherBucket("patient")), deleter)
+	}
+}
+
 func TestCopyOfPurgedSourceIsRefused(t *testing.T) {
 	h := newCopyHarness(t)
 	h.commitKey("key", 10)
@@ -238,7 +253,9 @@ func TestPurgeNamesEveryDescendant(t *testing.T) {
 				case step == 2:
 					deletion := makeDelete(from.Key)
 					deletion.Delete.Bucket = from.Bucket
-					h.requireCode(errcode.OK, deletion)
+					command := h.newCommand(deletion)
+					command.Request.Caller = "lab" // It has made every copy, so the delete may end a move.
+					require.NoError(t, h.applyCommand(command).GetError())
 					delete(formerNames, from)
 				case step < 5 && from.Bucket == testBucket && to.Bucket == testBucket:
 					h.requireCode(errcode.OK, h.makeCopy(from.Key, to.Key, isMoved))

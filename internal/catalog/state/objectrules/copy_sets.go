@@ -174,8 +174,41 @@ func (t *Rules) storeWrittenSource(bucket *schema.BucketRecord, key string, obje
 	if t.Request == nil {
 		return
 	}
+	if copied != nil && member.OwnSet == (segment.ID{}) && copied.Source.Size == object.Size {
+		t.recordWholeCopy(copied, id)
+	}
 	if movedKey, isMove := t.Request.Mutation.GetMovedKey(); isMove {
 		t.deleteObject(bucket, catalog.DeleteTarget{Key: movedKey})
+	}
+}
+
+// recordWholeCopy ignores a source that has died during the upload of its copy, the member id.
+func (t *Rules) recordWholeCopy(copied *schema.CopiedFile, id segment.ID) {
+	if source := t.FindCopyMember(copied.Member); source != nil {
+		source.LastCopy = &schema.WholeCopy{Member: id, Caller: t.Request.Caller, SourceVersion: copied.Source.Version}
+		t.storeCopyMember(copied.Member, source)
+	}
+}
+
+// recognizeMove precedes a client's delete of object. If that client has made the last whole copy of it, the copy becomes the same file.
+func (t *Rules) recognizeMove(object *schema.ObjectRecord) {
+	if t.Request == nil || !t.HasFormat6() {
+		return
+	}
+	source := t.getCopyMember(t.FindLastSource(object.Head, object.PartList))
+	last := source.LastCopy
+	if last == nil || last.Caller != t.Request.Caller || !catalog.IsSameVersion(last.SourceVersion, catalog.GetTag(object.Head)) {
+		return
+	}
+	moved := t.FindCopyMember(last.Member)
+	if moved == nil {
+		return
+	}
+	t.addCopySetName(source.OwnSet, moved.Bucket, moved.Key)
+	// A copy that has been copied itself meanwhile keeps the names that it has.
+	if moved.OwnSet == (segment.ID{}) && !t.HasKeyWithPrefix(schema.MakeReferencePrefix(last.Member)) {
+		moved.OwnSet = source.OwnSet
+		t.storeCopyMember(last.Member, moved)
 	}
 }
 
@@ -205,7 +238,7 @@ func (t *Rules) openCopySet(source *copySource) *schema.CopiedFile {
 			}
 		}
 	}
-	return &schema.CopiedFile{Source: source.CopySource, Set: member.OwnSet}
+	return &schema.CopiedFile{Source: source.CopySource, Set: member.OwnSet, Member: id}
 }
 
 func (t *Rules) storeCopyMember(id segment.ID, member *schema.CopyMemberRecord) {

@@ -215,10 +215,12 @@ func (t *Rules) deleteObject(bucket *schema.BucketRecord, target catalog.DeleteT
 	case target.MayEndMove && t.interruptSelfMove(bucket, target.Key, object):
 		return catalog.DeleteWouldEndMove, nil
 	case isKept(bucket, object):
+		t.recognizeMove(object)
 		t.keepObject(bucket, target.Key, object)
 		t.removeCurrentObject(bucket, target.Key, object)
 		t.appendVersionAudit(t.getDeleteAction(), bucket.Name, target.Key, catalog.GetTag(object.Head))
 	default:
+		t.recognizeMove(object)
 		t.destroyVersion(bucket, &schema.HistoryRecord{Key: target.Key, Object: object}, t.getDeleteAction())
 	}
 	if bucket.Versioning == catalog.Unversioned {

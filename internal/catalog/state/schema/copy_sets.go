@@ -34,12 +34,22 @@ type CopyMemberRecord struct {
 	SetCount int        `cbor:"6,keyasint,omitempty"`
 	// OnlySource is set while all copied parts of an upload are from one file.
 	OnlySource *CopiedFile `cbor:"7,keyasint,omitempty"`
+	// LastCopy is the last whole copy of the member to another bucket.
+	LastCopy *WholeCopy `cbor:"8,keyasint,omitempty"`
 }
 
-// CopiedFile is the source of a copy, and its own set.
+// WholeCopy becomes a move if Caller deletes the version SourceVersion. An S3 client sends a move so.
+type WholeCopy struct {
+	Member        segment.ID  `cbor:"1,keyasint"`
+	Caller        string      `cbor:"2,keyasint"`
+	SourceVersion catalog.Tag `cbor:"3,keyasint"`
+}
+
+// CopiedFile is the source of a copy, as a member with its own set.
 type CopiedFile struct {
 	Source catalog.CopySource `cbor:"1,keyasint"`
 	Set    segment.ID         `cbor:"2,keyasint"`
+	Member segment.ID         `cbor:"3,keyasint"`
 }
 
 // MakeCopySetID returns the ID of the set that member starts. It is the ID of no segment.
