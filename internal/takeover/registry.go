@@ -154,21 +154,24 @@ func (r *registry) handleExchange(ctx context.Context, peer *identity.Peer, clai
 func (r *registry) runRound(ctx context.Context, spare topology.ServerID, required *identity.SpareClaim) ([]identity.SpareClaim, error) {
 	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 	defer cancel()
-	registrars, quorumSize := r.Credentials.GetConfig().GetRegistry()
-	known, answerCount := r.addClaims(nil), 0
+	config := r.Credentials.GetConfig()
+	registrars, quorumSize := config.GetRegistry()
+	known := r.addClaims(nil)
+	var answered []topology.ServerID
 	if required != nil {
 		known = r.addClaims([]identity.SpareClaim{*required})
 	}
-	exchangeEndpoint.CallServers(ctx, r.Client, registrars, &known, func(_ topology.ServerID, claims *[]identity.SpareClaim, err error) bool {
+	exchangeEndpoint.CallServers(ctx, r.Client, registrars, &known, func(server topology.ServerID, claims *[]identity.SpareClaim, err error) bool {
 		if err == nil {
 			if r.addClaims(*claims); required == nil || containsClaim(*claims, required) {
-				answerCount++
+				answered = append(answered, server)
 			}
 		}
-		return answerCount < quorumSize
+		return !config.IsRegistryQuorum(answered)
 	})
-	if answerCount < quorumSize {
-		return nil, errcode.New(errcode.Unavailable, "%d of the registry's %d servers answer, and a takeover needs %d", answerCount, len(registrars), quorumSize)
+	if !config.IsRegistryQuorum(answered) {
+		return nil, errcode.New(errcode.Unavailable, "%d of the registry's %d servers answer, and a takeover needs %d",
+			len(answered), len(registrars), quorumSize)
 	}
 	return selectClaimsOf(r.addClaims(nil), spare), nil
 }

@@ -44,8 +44,9 @@ func (c *Config) CheckSuccessor(next *Config) error {
 	return nil
 }
 
-// CheckConfigChange returns an error if a catalog with this map and the configuration current refuses next.
-func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool) error {
+// CheckConfigChange returns an error if a catalog with this map and the configuration current refuses next. isFromLostHistory means
+// that the catalog was restored, and that the lost one has accepted next after changes that this map lacks.
+func (m *Map) CheckConfigChange(current, next *Config, isFromLostHistory bool) error {
 	if next.Serial <= current.Serial {
 		return errcode.New(errcode.Precondition, "the configuration has serial %d, and the cluster already has another with serial %d", next.Serial, current.Serial)
 	}
@@ -57,7 +58,7 @@ func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool)
 		switch {
 		case kept != nil && kept.Zone != group.Zone:
 			return errcode.New(errcode.Invalid, "group %s cannot change from zone %d to zone %d", group.ID, group.Zone, kept.Zone)
-		case kept != nil || mayRemoveUsedGroups:
+		case kept != nil || isFromLostHistory:
 		case slices.ContainsFunc(m.Placements, func(placement Placement) bool { return placement.HasGroup(group.ID) }):
 			return errcode.New(errcode.Precondition, "group %s is still in a placement; drain it before it is removed", group.ID)
 		case slices.ContainsFunc(m.Voters, func(voter ServerID) bool { return voter.Group == group.ID }):
@@ -65,6 +66,9 @@ func (m *Map) CheckConfigChange(current, next *Config, mayRemoveUsedGroups bool)
 		case m.Arbiters.HasGroup(group.ID):
 			return errcode.New(errcode.Precondition, "group %s still counts for a cold start of the catalog; drain it and wait until the drain ends", group.ID)
 		}
+	}
+	if isFromLostHistory && m.HasFormat6() {
+		return current.CheckSuccessor(next)
 	}
 	return cmp.Or(m.checkSpareAddresses(current, next), current.CheckSuccessor(next))
 }

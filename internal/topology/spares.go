@@ -109,8 +109,24 @@ func (c *Config) GetRegistry() (registrars []ServerID, quorumSize int) {
 			registrars = append(registrars, c.ListGroupServers(group)...)
 		}
 	}
-	sharedIndexCount := c.Dimension + (c.Dimension-1)/(c.Shape.GroupSize-1)
-	return registrars, depth * ((c.CountShares() + sharedIndexCount + 1) / 2)
+	return registrars, depth * ((c.CountShares() + c.countSharedIndexes() + 1) / 2)
+}
+
+// countSharedIndexes returns the number of share indexes from which every set has rank Dimension.
+func (c *Config) countSharedIndexes() int { return c.Dimension + (c.Dimension-1)/(c.Shape.GroupSize-1) }
+
+// IsRegistryQuorum reports whether answered, which are distinct registrars, suffice for a round. From catalog format 6 on, all but
+// one server of each zone's first group do, so that second groups that are not installed block nothing. Every other quorum has
+// enough of those servers to share countSharedIndexes with such a set: 58 of 75, which the loss of a group plus 2 leaves.
+func (c *Config) IsRegistryQuorum(answered []ServerID) bool {
+	firstGroupServerCount := 0
+	for _, server := range answered {
+		if c.ListZoneGroups(c.FindGroup(server.Group).Zone)[0] == server.Group {
+			firstGroupServerCount++
+		}
+	}
+	_, quorumSize := c.GetRegistry()
+	return len(answered) >= quorumSize && firstGroupServerCount > c.countSharedIndexes() || c.HasCatalogFormat6() && firstGroupServerCount >= c.CountShares()-1
 }
 
 func (c *Config) validateSpares(group *Group) error {

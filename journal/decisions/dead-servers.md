@@ -32,7 +32,7 @@ Two questions are kept apart: which machines *may* have an index, which secrecy 
 ### Getting an index
 
 The **registry** is the first group of each zone, or the first two if every zone has two. In a **round**, the caller sends the claims that it knows to these **registrars**. Each stores them durably, and
-returns all that it has. A round needs **66 of 75, or 132 of 150**, within 10 s. Every server also exchanges claims with the next registrar once per grace period.
+returns all that it has. A round needs **66 of 75, or 132 of 150**, within 10 s ([later](servers-that-count.md) also 74 of the first 75). Every server also exchanges claims with the next registrar once per grace period.
 
 1. A slot is **overdue** for a machine that has seen it down for the grace period, or for a quarter of it beside a second slot. Only time with 13 slots up, outside maintenance, counts.
 2. The leader assigns an overdue slot to one free spare. That asks the group whether it would sign, and runs a round for a claim that its own disk has lost. Then it signs its **claim** of the slot, which is permanent.

@@ -21,4 +21,5 @@ The first design logged no deletions, so a purged copy would have returned as a 
 ## The check
 
 `TestAllFeaturesKeepTheInvariantsOfSharedSegments` runs copies, moves, tags, locks, purges, uploads, renewals, two backups and two restores on the state machine, and plays the servers. After each step, whatever is in use
-must be registered and stored, and every segment must have an owner. It found that a merge compared the wrong dates when the backup had an undelete. It does not model shares, so it misses the faults of moves and of key blocks.
+must be registered and stored, and every segment must have an owner. With 1,200 seeds it found three mistakes of this design: the merge compared the wrong dates when the backup had an undelete, it promoted a locked version that an unlogged one had replaced,
+and an inserted copy displaced the only record of a file that had left its key. So a logged copy also logs up to 64 such files. It does not model shares, so it misses the faults of moves and of key blocks.

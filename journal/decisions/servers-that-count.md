@@ -12,7 +12,7 @@ with uninstalled groups or spares, and reading showed a lost lock.
 | Lock keepers | One per share index, from the arbiter groups | Only a restore reads them, and it already needs a quorum of [arbiters](arbiter-groups.md) |
 | A restore's voters | Live arbiters first. The restore returns their slots from spares | A spare is never a voter |
 | The survey of lost commits, `list-unreadable` | Arbiter groups, and any other that has reported a disk | A drained group is no arbiter, and may still hold shares |
-| Registrars and signers of a takeover | The signed configuration | They protect P5 against a lying catalog, which chooses the arbiters. Two quorums of arbiters share only 17 servers |
+| Registrars and signers of a takeover | The signed configuration | They protect P5 against a lying catalog, which chooses the arbiters. Two quorums of arbiters share only 17 servers. For uninstalled second groups, 74 of the first 75 are a quorum too, and any other needs 58 of those |
 | Servers that store a revocation | The signed configuration | A lying catalog could otherwise leave out the servers that it then uses for a read |
 
 **The keepers' proof.** A change is acknowledged once two thirds of the keepers of each set of the record have it. The leader drops the outgoing set only after two thirds of the other's keepers have copied the whole log.

@@ -93,7 +93,7 @@ func TestLocksOutlastRestoresOfAnOlderBackup(t *testing.T) {
 	})
 }
 
-// The later backup has completed an upload with one part. The first restored catalog completes it with both, and locks it.
+// The later backup has completed an upload with its last part. The first restored catalog completes it with both, and locks it.
 func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it restores the catalog three times")
@@ -111,7 +111,7 @@ func TestRestoreRefusesABackupThatWouldEraseALockedVersion(t *testing.T) {
 			parts, f.contents["key"] = append(parts, part), append(f.contents["key"], contents...)
 		}
 		earlierFile := f.writeBackup()
-		_, err = f.client.CompleteUpload(f.Context(), upload, parts[:1], coset.CompleteOptions{})
+		_, err = f.client.CompleteUpload(f.Context(), upload, parts[1:], coset.CompleteOptions{})
 		require.NoError(t, err)
 		laterFile := f.writeBackup()
 

@@ -66,6 +66,8 @@ func (t *execution) runDueTasks(budget int) int {
 			t.DeleteLockRecord(due.LockSequence)
 		} else if due.Unlogged != nil {
 			t.LogDeferredVersion(due.Unlogged)
+		} else if due.UncheckedLockRange != nil {
+			budget = t.CheckLockLog(*due.UncheckedLockRange, budget)
 		} else if due.Grant != nil {
 			t.ForgetGrant(due.Grant)
 		} else if due.Trim != nil {

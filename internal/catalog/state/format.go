@@ -14,6 +14,9 @@ func (t *execution) initializeCluster(initialization *commands.Initialization, f
 	}
 	if t.Cluster.Map.CatalogFormat < format {
 		t.EditCluster().Map.CatalogFormat = format
+		if t.HasFormat6() {
+			t.ScheduleLockLogCheck()
+		}
 	}
 	if t.Cluster.ClusterID != initialization.ClusterID {
 		t.finishRestore(initialization)

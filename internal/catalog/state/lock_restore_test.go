@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -16,6 +18,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/commands"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -291,7 +294,7 @@ func TestRestoreErasesNothingBeforeTheLockSurvey(t *testing.T) {
 }
 
 func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
-	for _, change := range []string{"purge", "partial erasure", "replaced part", "other parts", "purged upload", "purged original"} {
+	for _, change := range []string{"purge", "partial erasure", "same last part", "purged original"} {
 		t.Run(change, func(t *testing.T) {
 			h := newLockHarness(t)
 			upload, parts := h.createUpload("key"), []catalog.PartReference(nil)
@@ -305,8 +308,10 @@ func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
 			}
 			lockedKey, isCompleted := "key", true
 			switch change {
-			case "purge", "purged original":
+			case "purged original":
 				h.commitKind("key", 0)
+			case "purge":
+				h.commitKind("key", 2)
 			case "partial erasure":
 				h.commitKind("key", 3)
 			default:
@@ -318,10 +323,8 @@ func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
 				case "partial erasure":
 					h.requireCode(errcode.OK, makeVersionDelete("key", catalog.GetTag(h.FindObject(testBucket, "key").Head)))
 					h.applyCommand(&commands.Command{Tick: new(testRetention)})
-				case "replaced part":
-					registerPart(1)
-				case "other parts":
-					completeUpload(parts[:1])
+				case "same last part":
+					completeUpload(parts[1:])
 				default:
 					h.requireCode(errcode.OK, makePurge("key", false))
 				}
@@ -350,6 +353,216 @@ func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLockedVersionSharesItsSourcesWithTheOwnersOfAnotherHistory(t *testing.T) {
+	for _, change := range []string{"replaced part", "fewer parts", "more parts"} {
+		for _, isOtherDeletedFirst := range []bool{true, false} {
+			h := newLockHarness(t)
+			upload := h.createUpload("key")
+			registerPart := func(number int) catalog.PartReference {
+				part := h.newSegment(10)
+				h.requireCode(errcode.OK, makeRegisterPart(upload, number, &part))
+				return makePartReference(part.Record)
+			}
+			completeUpload := func(parts ...catalog.PartReference) catalog.Tag {
+				request := &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: parts}
+				return h.requireCode(errcode.OK, catalog.Mutation{CompleteUpload: request}).Version.ID
+			}
+			first := registerPart(1)
+			second := registerPart(2)
+			var lockedID, otherID catalog.Tag
+			h.restoreAbandonedBackup(func() {
+				switch change {
+				case "replaced part":
+					otherID = completeUpload(registerPart(1))
+				case "fewer parts":
+					otherID = completeUpload(first)
+				default:
+					otherID = completeUpload(first, second, registerPart(3))
+				}
+			}, func() {
+				lockedID = completeUpload(first, second)
+				h.lockKey("key", 9*lockTestDay)
+			})
+			if isOtherDeletedFirst {
+				h.requireCode(errcode.OK, makeVersionDelete("key", otherID))
+				h.requireLockedVersion("key", lockedID, 9*lockTestDay)
+			} else {
+				h.advanceTimes(9 * lockTestDay)
+				h.requireCode(errcode.OK, makeVersionDelete("key", lockedID))
+				h.advanceTimes(testRetention)
+				for id := range h.ScanListedSegments(h.findVersionRecord("key", otherID).PartList) {
+					require.NotNil(t, h.FindSegment(id), change)
+				}
+				h.purgeLockedKey("key")
+				h.requireNoSegments()
+			}
+			require.Zero(t, h.countRecords(schema.TableExtraOwners), change)
+		}
+	}
+}
+
+func TestRestoreKeepsALockedVersionThatTheBackupIsPurging(t *testing.T) {
+	for _, kind := range []string{"plain", "shared", "upload"} {
+		h := newLockHarness(t)
+		upload := h.createUpload("key")
+		part := h.newSegment(10)
+		h.requireCode(errcode.OK, makeRegisterPart(upload, 1, &part))
+		h.commitKind("original", 2)
+		if kind == "shared" {
+			h.requireCode(errcode.OK, h.makeCopy("original", "key", true))
+		} else {
+			h.purgeLockedKey("original")
+			h.commitKind("key", 0)
+		}
+		var id catalog.Tag
+		h.restoreAbandonedBackup(func() { h.purgeLockedKey("key") }, func() {
+			if kind == "upload" {
+				request := &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: []catalog.PartReference{makePartReference(part.Record)}}
+				h.requireCode(errcode.OK, catalog.Mutation{CompleteUpload: request})
+			}
+			id = h.lockKey("key", 9*lockTestDay)
+		})
+		h.purgeLockedKey("original")
+		h.requireLockedVersion("key", id, 9*lockTestDay)
+	}
+}
+
+func TestKnownBugBackupWithAnotherCompletionOfALockedUploadIsRefused(t *testing.T) {
+	h := newLockHarness(t)
+	upload := h.createUpload("key")
+	var parts []catalog.PartReference
+	for number := range 2 {
+		part := h.newSegment(10)
+		h.requireCode(errcode.OK, makeRegisterPart(upload, number+1, &part))
+		parts = append(parts, makePartReference(part.Record))
+	}
+	completeUpload := func(parts []catalog.PartReference) {
+		h.requireCode(errcode.OK, catalog.Mutation{CompleteUpload: &catalog.CompleteUploadRequest{Upload: upload, Head: h.newSegment(0), Parts: parts}})
+	}
+	err := h.tryMergeLocks(h.startAbandonedBackup(func() { completeUpload(parts[1:]) }, func() {
+		completeUpload(parts)
+		h.lockKey("key", lockTestDay)
+	}))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.NoError(t, err) })
+}
+
+func TestRestoredVersionsHaveTheOrderOfTheirWrites(t *testing.T) {
+	for _, isDeleted := range []bool{false, true} {
+		h := newLockHarness(t)
+		commitVersion := func() catalog.Tag { return catalog.GetTag(h.commitKey("key", 1).Descriptor.ComputeID()) }
+		expected := []catalog.Tag{commitVersion()}
+		backup := h.log
+		for range 4 {
+			expected = slices.Insert(expected, 0, commitVersion())
+		}
+		if isDeleted {
+			h.requireCode(errcode.OK, makeDelete("key"))
+		}
+		for _, index := range []int{0, 2, 3, 1} {
+			h.setLegalHold("key", &expected[index], true)
+		}
+		copied := copiedLockLog{}
+		h.copyLockLog(copied)
+		h.restoreLog(backup)
+		h.mergeLocks(copied)
+
+		var actual []catalog.Tag
+		var nextStartTime catalog.Timestamp
+		for entry := range h.ScanEntriesAbove(testBucket, "key", 0) {
+			if entry.Object != nil {
+				actual = append(actual, catalog.GetTag(entry.Object.Head))
+				require.Equal(t, nextStartTime, entry.ReplacedAt)
+			}
+			nextStartTime = entry.GetStartTime()
+		}
+		require.Equal(t, expected, actual)
+		require.Equal(t, isDeleted, h.FindObject(testBucket, "key") == nil)
+	}
+}
+
+func TestRewrittenAndLockedVersionOfADeletedKeyIsNotCurrentAfterARestore(t *testing.T) {
+	h := newLockHarness(t)
+	id := catalog.GetTag(h.commitKey("key", 1).Descriptor.ComputeID())
+	h.requireCode(errcode.OK, makeDelete("key"))
+	backup := h.log
+	rewrite := makeCommit("key", h.newSegment(1))
+	rewrite.Commit.Condition = catalog.Condition{IfMatch: &id, IsRewrite: true}
+	rewrittenID := h.requireCode(errcode.OK, rewrite).Version.ID
+	h.setLegalHold("key", &rewrittenID, true)
+	copied := copiedLockLog{}
+	h.copyLockLog(copied)
+	h.restoreLog(backup)
+	h.mergeLocks(copied)
+	require.NotNil(t, h.FindLatestEntry(testBucket, "key").Marker)
+	require.True(t, h.findVersionRecord("key", rewrittenID).Lock.HasLegalHold)
+}
+
+func TestRestoreDoesNotReviveTheRetentionOfADeletedBucket(t *testing.T) {
+	h := newLockHarness(t)
+	backup := h.log
+	h.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: &objectlock.DefaultRetention{Mode: objectlock.Compliance, YearCount: 10}})
+	copied := copiedLockLog{}
+	h.copyLockLog(copied)
+	h.requireCode(errcode.OK, catalog.Mutation{DeleteBucket: &catalog.BucketReference{Name: testBucket}})
+	h.copyLockLog(copied)
+	h.restoreLog(backup)
+	h.mergeLocks(copied)
+	h.commitKey("key", 1)
+	require.Zero(t, h.FindObject(testBucket, "key").Lock)
+}
+
+func TestFirstLockOfAVersionFromBeforeFormat5IsLogged(t *testing.T) {
+	for _, isLockedInFormat5 := range []bool{false, true} {
+		h := newLockHarness(t)
+		record := h.commitKey("key", 1)
+		// Such a version has the short stored form.
+		require.NoError(t, h.database.Set(schema.MakeObjectKey(testBucket, "key"), codec.Marshal(schema.NewObjectRecord(&record)), pebble.NoSync))
+		if isLockedInFormat5 {
+			h.machine.applied.Cluster.Map.CatalogFormat = 5
+		}
+		h.setLegalHold("key", nil, true)
+		h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: schema.FormatVersion}))
+		h.advanceClock(time.Second)
+		copied := copiedLockLog{}
+		h.copyLockLog(copied)
+		require.True(t, h.getLastLockRecord(copied).Object.Lock.HasLegalHold)
+	}
+}
+
+func TestRestoreCountsADiskThatJoinedAndLeftAfterItsBackup(t *testing.T) {
+	m := newFeatureModel(t, 0)
+	placement := m.getMap().FindPlacement(m.commitKey("key", 1).Placement)
+	server := placement.ListServers(m.config)[0]
+	backup := m.writeBackup()
+	m.replaceDisk(server)
+	disk := m.getMap().GetServer(server).Disk
+	m.replaceDisk(server)
+	m.restoreBackup(backup)
+	require.Equal(t, &server, m.GetRetiredDisk(disk).Server)
+	var history schema.PlacementHistory
+	m.RequireRecord(schema.MakePlacementHistoryKey(placement.ID), &history)
+	require.Contains(t, history.Disks, disk)
+}
+
+func TestRestoreKeepsARenamedFileWhoseOldNameAnEncodedCopyHasTaken(t *testing.T) {
+	m := newFeatureModel(t, 1)
+	m.commitKey("first", 1)
+	encoded := m.commitKey("second", 1)
+	m.observeStep()
+	backup := m.writeBackup()
+	m.requireCode(errcode.OK, m.makeCopy("first", "third", true))
+	move := makeCommit("first", m.newSegment(1))
+	move.Commit.Source = &catalog.CopySource{Bucket: testBucket, Key: "second", Version: catalog.GetTag(encoded.Descriptor.ComputeID()), Size: 1, IsMoved: true}
+	m.requireCode(errcode.OK, move)
+	m.observeStep()
+	m.restoreBackup(backup)
+	var keys []string
+	for _, version := range m.listReadableVersions() {
+		keys = append(keys, version.key)
+	}
+	require.Equal(t, []string{"first", "third"}, keys)
 }
 
 func TestPurgeOfAVersionWhoseHoldWasReleasedIsNoConflict(t *testing.T) {

@@ -21,7 +21,7 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	// The stored counters are still those of the backup's last command.
 	cluster.RestoredTo = t.GetCounters().Time
 	clusterMap.Version, clusterMap.UploadEpoch = t.SkipCounter(clusterMap.Version), t.SkipCounter(clusterMap.UploadEpoch)
-	clusterMap.LastPlacementID = max(clusterMap.LastPlacementID+1<<20, topology.PlacementID(t.GetUnixTime(time.Second)))
+	clusterMap.LastPlacementID = t.skipPlacementIDs(clusterMap.LastPlacementID)
 	cluster.ProtectedEpochs = append(slices.Clone(cluster.ProtectedEpochs), schema.EpochRange{First: clusterMap.FirstOpenEpoch, End: clusterMap.UploadEpoch})
 	t.closeEpochsBelow(clusterMap.UploadEpoch)
 	hasEntries := t.Counters.Sequence > 0
@@ -49,6 +49,17 @@ func (t *execution) finishRestore(initialization *commands.Initialization) {
 	if hasEntries {
 		t.markAllUnexamined()
 	}
+}
+
+// skipPlacementIDs is SkipCounter for 32 bits. The fixed gap equals 12 days, by which it would lead a later restore of another
+// backup, so from format 6 on it is only for a clock that is evidently behind.
+func (t *execution) skipPlacementIDs(last topology.PlacementID) topology.PlacementID {
+	const gap = 1 << 20
+	now := topology.PlacementID(t.GetUnixTime(time.Second))
+	if t.HasFormat6() && now > max(last, gap) {
+		return now
+	}
+	return max(last+gap, now)
 }
 
 func (t *execution) markAllUnexamined() {

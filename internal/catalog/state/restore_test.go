@@ -183,6 +183,7 @@ func TestLaterRestoreOfOlderBackupHasHigherEpochs(t *testing.T) {
 	newer.restoreStateAt(start + catalog.Timestamp(time.Minute))
 	older.restoreStateAt(start + catalog.Timestamp(2*time.Minute))
 	require.Greater(t, older.getMap().UploadEpoch, newer.getMap().UploadEpoch)
+	require.Greater(t, older.getMap().LastPlacementID, newer.getMap().LastPlacementID)
 }
 
 func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
@@ -191,4 +192,20 @@ func TestReleaseWithoutRestoreLeavesNoGapInDeadLogs(t *testing.T) {
 	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: schema.FormatVersion}))
 	require.Zero(t, h.getMap().RestoreEpoch)
 	require.False(t, h.ListDeadSegments(&catalog.DeadLogRequest{}).WasTrimmed)
+}
+
+func TestRestoredCatalogAcceptsAConfigurationThatReusesTheAddressOfASpare(t *testing.T) {
+	const address = "spare:7000"
+	makeConfig := func(serial uint64, spare topology.ServerID) *topology.Config {
+		config := identitytest.NewConfig(5)
+		config.Serial = serial
+		config.Groups[0].Spares = []topology.Spare{{ID: spare, Address: address}}
+		return config
+	}
+	bound := topology.NewSpareID(0, 0)
+	restored := &topology.Map{CatalogFormat: schema.FormatVersion, Groups: []topology.GroupStatus{{Spares: []topology.SpareStatus{{ID: bound}}}}}
+	current := makeConfig(1, bound)
+	next := makeConfig(3, topology.NewSpareID(0, 1))
+	require.ErrorContains(t, restored.CheckConfigChange(current, next, false), "two share indexes")
+	require.NoError(t, restored.CheckConfigChange(current, next, true))
 }

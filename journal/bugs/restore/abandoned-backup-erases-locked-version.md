@@ -26,3 +26,8 @@ of the restore before the lock, or one made since. An operator who has kept neit
 
 `TestBackupThatConflictsWithALockedVersionErasesNothing` has six conflicts, `TestRestoreErasesNothingBeforeTheLockSurvey` the interval, and `TestRestoreRefusesABackupThatWouldEraseALockedVersion` a cluster.
 `TestEveryRestoreKeepsTheLockedVersionsOrIsRefused` passed with `-lock-seeds 400`, which are 3,200 restores, and requires that no ancestor is refused.
+
+**Later (catalog format 6).** The model of all features met the refusal in 2 of 700 seeds, so most conflicts are now merged. A source that another completion or a retention owns gets a count of extra owners, and
+its retention loses the record from which a purge would schedule a second task. A pending purge of a plain or shared version is cancelled, and one that has ended is no conflict.
+Two cases are still refused: a backup from the seconds in which the version's own part list was being erased, and another completion with the same last source, under which the references of both would be stored.
+`TestLockedVersionSharesItsSourcesWithTheOwnersOfAnotherHistory`, `TestRestoreKeepsALockedVersionThatTheBackupIsPurging` and `TestKnownBugBackupWithAnotherCompletionOfALockedUploadIsRefused` cover them.

@@ -19,6 +19,7 @@ func (t *Rules) retireDisk(server topology.ServerID, id topology.DiskID, reason 
 	shareIndex, _ := t.Config.GetShareIndex(server)
 	t.StoreRecord(schema.MakeKey(schema.TableDiskRetirement, uint64(id)),
 		&catalog.RetiredDisk{ID: id, Server: &server, ShareIndex: shareIndex, Reason: reason, RetiredAt: t.Counters.Time})
+	t.logRetiredDisk(t.GetRetiredDisk(id))
 	t.exposeUnindexedShares(server, id)
 	for _, placement := range t.Cluster.Map.Placements {
 		if slices.Contains(t.listCopyGroups(placement.ID), server.Group) {

@@ -79,7 +79,7 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.dropChanges(bucket, bucket.Changes.End)
 	t.markBucketChanged(name)
 	t.storeExpiryRules(bucket, new(catalog.ExpiryRules))
-	t.DeleteLockRecord(bucket.LockSequence)
+	t.logBucketDeletion(bucket)
 	t.Counters.Totals.BucketCount--
 	t.AppendAudit(catalog.AuditDeleteBucket, name, "", "")
 	return nil

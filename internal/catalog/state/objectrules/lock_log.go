@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
@@ -19,18 +20,15 @@ const replacedEntryLifetime = 10 * time.Minute
 
 // appendLockRecord returns the sequence of record, which replaces the entry replacedSequence unless that is 0.
 func (t *Rules) appendLockRecord(bucket *schema.BucketRecord, record *schema.LockRecord, replacedSequence uint64) uint64 {
-	logState := t.GetLockLogState()
-	logState.LastSequence = max(logState.LastSequence, logState.SkippedSequence) + 1
 	record.Bucket, record.IsWriteOnce = bucket.Name, bucket.IsWriteOnce
 	if !bucket.HasLocks {
 		record.Versioning = &bucket.Versioning
 	}
-	t.StoreRecord(schema.LockLogStateKey, &logState)
-	t.StoreRecord(schema.MakeKey(schema.TableLockLog, logState.LastSequence), codec.Marshal(record))
+	sequence := t.AppendLockLog(record)
 	if replacedSequence != 0 {
 		t.ScheduleTask(t.Counters.Clock+replacedEntryLifetime, &schema.Task{LockSequence: replacedSequence})
 	}
-	return logState.LastSequence
+	return sequence
 }
 
 // DeleteLockRecord ignores the sequence 0.
@@ -54,6 +52,15 @@ func (t *Rules) endLockRecord(sequence uint64) {
 func (t *Rules) logLockSettings(bucket *schema.BucketRecord) {
 	bucket.HasLocks = true
 	bucket.LockSequence = t.appendLockRecord(bucket, &schema.LockRecord{DefaultRetention: &bucket.DefaultRetention}, bucket.LockSequence)
+}
+
+// logBucketDeletion ends the default retention of bucket in the log, so that a restore does not give it to a later bucket of that name.
+func (t *Rules) logBucketDeletion(bucket *schema.BucketRecord) {
+	t.endLockRecord(bucket.LockSequence)
+	if bucket.LockSequence != 0 && t.HasFormat6() {
+		t.endLockRecord(t.appendLockRecord(bucket, &schema.LockRecord{DefaultRetention: new(objectlock.DefaultRetention)}, 0))
+		t.Result.MayHaveLoggedLockedVersion = true
+	}
 }
 
 // logLock sets bucket.HasLocks. It needs the part list and the references of object. The caller stores bucket and object.
@@ -87,6 +94,9 @@ func (t *Rules) logVersion(bucket *schema.BucketRecord, entry *schema.HistoryRec
 		}
 	}
 	if t.HasFormat6() {
+		// The stored form of a null version from before format 5 has a lock only together with a LockSequence.
+		record.Object = new(*object)
+		record.Object.LockSequence = max(object.LockSequence, 1)
 		record.Source = t.copySources[object.Head]
 		if object.HasTags() {
 			tags := t.RequireSegment(object.Tags)
@@ -124,6 +134,55 @@ func (t *Rules) recordEncodedCopy(object *schema.ObjectRecord, source catalog.Co
 	if source.Size == object.Size && t.mayHaveBackup() {
 		t.markLoggedCopy(object)
 	}
+}
+
+// maxPredecessorCount bounds the former files that logRenamedPredecessors visits.
+const maxPredecessorCount = 64
+
+// logRenamedPredecessors follows the write of a logged copy to key. Without versioning, a restore puts that in place of the backup's
+// version, which may be the only record of a file that has another name now. So that file is logged too, and in turn the
+// predecessors of its key.
+func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
+	if bucket.Versioning != catalog.Unversioned {
+		return
+	}
+	visitedCount := 0
+	for keys := []string{key}; len(keys) > 0; keys = keys[1:] {
+		for _, table := range []byte{schema.TableFormerKey, schema.TableRetired} {
+			prefix := schema.MakeNamePrefix(table, bucket.Name, keys[0])
+			for recordKey, former := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+				if userKey, isNew := t.logOneUser(bucket.Name, t.FindLastSource(schema.GetLastSegmentID(recordKey), former.PartList)); isNew {
+					keys = append(keys, userKey)
+				}
+				visitedCount++
+				if visitedCount == maxPredecessorCount {
+					return
+				}
+			}
+		}
+	}
+}
+
+// logOneUser makes a logged copy of a current version that shares lastSource, unless there is none or it is one already.
+func (t *Rules) logOneUser(bucket string, lastSource segment.ID) (userKey string, isNew bool) {
+	prefix := schema.MakeReferencePrefix(lastSource)
+	for key, reference := range queries.ScanRecords[schema.ReferenceRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		if reference.IsEnded {
+			continue
+		}
+		object := t.FindObject(bucket, reference.Key)
+		if object == nil || object.Head != schema.GetLastSegmentID(key) {
+			continue
+		}
+		if !object.IsLoggedCopy {
+			t.markLoggedCopy(object)
+			t.StoreRecord(schema.MakeObjectKey(bucket, reference.Key), object)
+			t.markVersionChanged(bucket, reference.Key, object, false)
+			return reference.Key, true
+		}
+		break
+	}
+	return "", false
 }
 
 // markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.
@@ -213,6 +272,35 @@ func (t *Rules) MayChangeLockedVersions(mutation *catalog.Mutation) bool {
 	}
 	bucket, err := t.GetBucketRecord(mutation.DescribeAccess().Bucket)
 	return err == nil && bucket.HasLocks && t.HasFormat6()
+}
+
+// ScheduleLockLogCheck follows the end of the upgrade to format 6.
+func (t *Rules) ScheduleLockLogCheck() {
+	if last := t.GetLockLogState().LastSequence; last != 0 {
+		t.ScheduleTask(t.Counters.Clock, &schema.Task{UncheckedLockRange: &objectlock.LogRange{Through: last}})
+	}
+}
+
+// CheckLockLog logs each version in unchecked again whose entry lacks its lock, as release 0.5.0 wrote it for the first lock of an
+// older version. It schedules the rest of the range, and returns what is left of budget.
+func (t *Rules) CheckLockLog(unchecked objectlock.LogRange, budget int) int {
+	lower := schema.MakeKey(schema.TableLockLog, unchecked.After+1)
+	for key, encoded := range queries.ScanRecords[[]byte](&t.View, lower, schema.MakeKey(schema.TableLockLog, unchecked.Through+1)) {
+		var record schema.LockRecord
+		if t.RecordError(key, codec.Unmarshal(*encoded, &record)) && record.Object != nil && record.Object.Lock == (objectlock.Lock{}) {
+			entry := t.findVersionEntry(record.Bucket, record.Key, new(catalog.GetTag(record.Object.Head)))
+			if entry != nil && entry.Object.Lock != (objectlock.Lock{}) {
+				t.markVersionChanged(record.Bucket, record.Key, entry.Object, false)
+			}
+		}
+		budget--
+		if budget <= 1 {
+			unchecked.After = schema.GetLastNumber(key)
+			t.ScheduleTask(t.Counters.Clock, &schema.Task{UncheckedLockRange: &unchecked})
+			break
+		}
+	}
+	return budget
 }
 
 // StartLockSurvey follows a restore. One of a backup from during a survey continues that.

@@ -24,7 +24,12 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 	}
 	logState.SkippedSequence = max(logState.SkippedSequence, survey.SkippedSequence)
 	t.StoreRecord(schema.LockLogStateKey, &logState)
+	defer t.sortHistories(survey.Records)
 	for index, record := range survey.Records {
+		if record.RetiredDisk != nil {
+			t.MergeRetiredDisk(record.RetiredDisk)
+			continue
+		}
 		bucket, err := t.GetBucketRecord(record.Bucket)
 		if err != nil {
 			bucket = t.addBucket(&catalog.CreateBucketRequest{Name: record.Bucket, IsWriteOnce: record.IsWriteOnce})
@@ -76,9 +81,11 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 		if t.conflictsWithBackup(record) {
 			return !isLocked
 		}
+		t.addExtraOwners(record)
 		t.insertVersion(bucket, record)
 	}
 	if record.State == schema.VersionDestroyed {
+		t.sortHistory(bucket, record.Key)
 		t.mergeDestruction(bucket, findEntry(), record)
 		return true
 	}
@@ -117,10 +124,16 @@ func (t *Rules) mergeLock(restored, logged objectlock.Lock) objectlock.Lock {
 // mergeDestruction destroys the version in entry again, unless its lock forbids that.
 func (t *Rules) mergeDestruction(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
 	entry.Object.Lock = t.mergeLock(entry.Object.Lock, record.Object.Lock)
-	if entry.Object.Head == record.Object.Head && t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
-		t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
-		t.promoteNewestVersion(bucket, entry.Key, entry)
+	if entry.Object.Head != record.Object.Head || !t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
+		return
 	}
+	t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
+	// The promotion of a logged version would have preceded record. So one that the log lacks has replaced it.
+	if latest := t.FindLatestEntry(bucket.Name, entry.Key); latest != nil && latest.Sequence != 0 && latest.Object != nil &&
+		(latest.Object.LockSequence != 0 || latest.Object.IsLoggedCopy) {
+		t.addDeleteMarker(bucket, entry.Key)
+	}
+	t.promoteNewestVersion(bucket, entry.Key, entry)
 }
 
 // mergePosition repeats the replacement or the undelete of the version in entry, unless the backup has a later undelete. The log may
@@ -130,9 +143,13 @@ func (t *Rules) mergePosition(bucket *schema.BucketRecord, entry *schema.History
 	isReinstatedByBackup := record.ReplacedAt <= t.Cluster.RestoredTo && record.Object.ChangedAt < object.ChangedAt
 	switch {
 	case record.State == schema.VersionReplaced && entry.Sequence == 0 && !isReinstatedByBackup:
+		// Both entries get the time of the replacement, so that a later version of the lost history follows them.
+		now := t.Counters.Time
+		t.Counters.Time = record.ReplacedAt
 		t.keepObject(bucket, entry.Key, object)
 		t.removeCurrentObject(bucket, entry.Key, object)
 		t.addDeleteMarker(bucket, entry.Key)
+		t.Counters.Time = now
 	case record.State == schema.VersionReinstated && entry.Sequence != 0 && record.Object.ModifiedAt >= object.ModifiedAt:
 		previous := t.FindObject(bucket.Name, entry.Key)
 		t.removeHistoryEntry(bucket, entry)
@@ -181,6 +198,7 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	object.WriteDuration, object.HasManifest, object.Hint = logged.WriteDuration, logged.HasManifest, logged.Hint
 	object.IsVersioned = bucket.Versioning != catalog.Unversioned
 	object.IsLoggedCopy = logged.IsLoggedCopy
+	object.FileTime = logged.FileTime
 	for _, loggedSegment := range record.Segments {
 		t.RestoreSegment(&loggedSegment.Record, loggedSegment.ShareLength)
 	}
@@ -193,12 +211,24 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 		}
 	}
 	t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, bucket.Name, key, object.Head))
+	t.DeleteRecord(schema.MakeRetirementKey(schema.TablePurged, bucket.Name, key, object.Head))
 	keepVersion := func(kept *schema.ObjectRecord, replacedAt catalog.Timestamp) {
 		t.storeHistoryEntry(bucket, &schema.HistoryRecord{Key: key, Object: kept, Sequence: t.AllocateSequence(), KeptAt: t.Counters.Clock, ReplacedAt: replacedAt})
 	}
 	previous := t.FindObject(bucket.Name, key)
+	if latest := t.FindLatestEntry(bucket.Name, key); record.State == schema.VersionReplaced && latest != nil && latest.Marker != nil && latest.GetStartTime() > object.ModifiedAt {
+		keepVersion(object, record.ReplacedAt)
+		t.markUnsorted(bucket.Name, key, object.ModifiedAt)
+		// The delete marker stays the latest entry.
+		t.removeHistoryEntry(bucket, latest)
+		latest.Sequence = t.AllocateSequence()
+		latest.KeptAt = t.Counters.Clock
+		t.storeHistoryEntry(bucket, latest)
+		return
+	}
 	if previous != nil && previous.ModifiedAt > object.ModifiedAt {
-		keepVersion(object, previous.ModifiedAt)
+		keepVersion(object, cmp.Or(record.ReplacedAt, previous.ModifiedAt))
+		t.markUnsorted(bucket.Name, key, object.ModifiedAt)
 		return
 	} else if previous != nil && !object.IsVersioned {
 		t.retireObject(bucket, key, previous)
@@ -210,6 +240,80 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	t.removePurgeMarker(bucket, key)
 	t.recordCurrentVersion(bucket.Name, key, previous, object)
 	t.storeCurrentObject(bucket, changelog.Write, key, object)
+}
+
+// maxSortedEntryCount bounds the history entries of one key that one step of a merge reorders. An older version stays above further ones.
+const maxSortedEntryCount = 10_000
+
+// markUnsorted follows the insertion of a kept version with the time startTime, which the log may have after newer ones.
+func (t *Rules) markUnsorted(bucket, key string, startTime catalog.Timestamp) {
+	if !t.HasFormat6() {
+		return
+	}
+	if t.unsortedKeys == nil {
+		t.unsortedKeys = map[catalog.KeyReference]*unsortedHistory{}
+	}
+	reference := catalog.KeyReference{Bucket: bucket, Key: key}
+	if t.unsortedKeys[reference] == nil {
+		t.unsortedKeys[reference] = &unsortedHistory{firstSequence: t.Counters.Sequence, minStartTime: startTime}
+	}
+	t.unsortedKeys[reference].minStartTime = min(t.unsortedKeys[reference].minStartTime, startTime)
+}
+
+// unsortedHistory says that the entries of a key from firstSequence on may be out of order, and that none starts before minStartTime.
+type unsortedHistory struct {
+	firstSequence uint64
+	minStartTime  catalog.Timestamp
+}
+
+func (t *Rules) sortHistories(records []schema.LockRecord) {
+	for _, record := range records {
+		if t.unsortedKeys[catalog.KeyReference{Bucket: record.Bucket, Key: record.Key}] == nil {
+			continue
+		}
+		if bucket, err := t.GetBucketRecord(record.Bucket); err == nil {
+			t.sortHistory(bucket, record.Key)
+			t.storeBucket(bucket)
+		}
+	}
+}
+
+// sortHistory gives the entries of a key that markUnsorted has named the order of their times, by exchanging their sequences. It ends
+// at an alias, whose sequence its version stores. The caller stores bucket.
+func (t *Rules) sortHistory(bucket *schema.BucketRecord, key string) {
+	reference := catalog.KeyReference{Bucket: bucket.Name, Key: key}
+	unsorted := t.unsortedKeys[reference]
+	if unsorted == nil {
+		return
+	}
+	delete(t.unsortedKeys, reference)
+	var entries []schema.HistoryRecord
+	for entry := range t.ScanEntriesAbove(bucket.Name, key, 0) {
+		if entry.Alias != nil || len(entries) == maxSortedEntryCount {
+			break
+		}
+		if entry.Sequence == 0 {
+			continue
+		}
+		entries = append(entries, *entry)
+		if entry.Sequence < unsorted.firstSequence && entry.GetStartTime() < unsorted.minStartTime {
+			break
+		}
+	}
+	slices.Reverse(entries)
+	sorted := slices.Clone(entries)
+	slices.SortStableFunc(sorted, func(a, b schema.HistoryRecord) int { return cmp.Compare(a.GetStartTime(), b.GetStartTime()) })
+	for index := range entries {
+		t.removeHistoryEntry(bucket, &entries[index])
+	}
+	for index, entry := range sorted {
+		entry.Sequence = entries[index].Sequence
+		entry.KeptAt = entries[index].KeptAt
+		if index+1 < len(sorted) {
+			entry.ReplacedAt = min(entry.ReplacedAt, sorted[index+1].GetStartTime())
+		}
+		t.storeHistoryEntry(bucket, &entry)
+	}
 }
 
 // insertSources gives object its part list. The restored state may have the sources already: in the upload that produced them, or in
@@ -344,7 +448,13 @@ func (t *Rules) conflictsWithBackup(record *schema.LockRecord) bool {
 		return t.HasKeyWithPrefix(schema.MakeRetirementKey(table, record.Bucket, key, id))
 	}
 	head, sourceIDs := record.Object.Head, listSourceIDs(record)
-	if hasRetirement(schema.TablePurged, record.Key, head) || hasRetirement(schema.TableRetired, record.Key, head) && t.FindSegment(head) == nil {
+	// From format 6 on, isReinserted cancels the purge of a plain or shared version, and one that has ended is no obstacle.
+	isCancellable := len(sourceIDs) == 0 || t.HasKeyWithPrefix(schema.MakeReferencePrefix(getLastSource(record)))
+	isBeingPurged := func(key string, id segment.ID) bool {
+		var purged schema.PurgedRecord
+		return t.LoadRecord(schema.MakeRetirementKey(schema.TablePurged, record.Bucket, key, id), &purged) && (!t.HasFormat6() || !purged.IsDead && !isCancellable)
+	}
+	if isBeingPurged(record.Key, head) || hasRetirement(schema.TableRetired, record.Key, head) && t.FindSegment(head) == nil {
 		return true
 	}
 	if len(sourceIDs) == 0 {
@@ -353,6 +463,17 @@ func (t *Rules) conflictsWithBackup(record *schema.LockRecord) bool {
 	if partList := t.findExistingPartList(record); partList != 0 {
 		return !slices.Equal(slices.Collect(t.ScanListedSegments(partList)), sourceIDs)
 	}
+	uploadKey := cmp.Or(record.OriginalKey, record.Key)
+	if slices.ContainsFunc(sourceIDs, func(id segment.ID) bool { return isBeingPurged(uploadKey, id) }) {
+		return true
+	}
+	foreignIDs := t.listForeignSources(record)
+	return len(foreignIDs) > 0 && (!t.HasFormat6() || !t.canAddExtraOwners(record, foreignIDs))
+}
+
+// listForeignSources returns the sources of the missing version of record that the backup has given to an owner from which
+// insertPartList cannot take them: another completion of their upload, or a retention of their own.
+func (t *Rules) listForeignSources(record *schema.LockRecord) []segment.ID {
 	uploadKey, isTransferable := cmp.Or(record.OriginalKey, record.Key), map[segment.ID]bool{}
 	partLists := t.listUnsharedRetiredLists(record.Bucket, uploadKey)
 	if _, upload, err := t.GetUploadOrStream(queries.MakeUploadReference(uploadKey, &record.Segments[1].Record)); err == nil {
@@ -363,9 +484,54 @@ func (t *Rules) conflictsWithBackup(record *schema.LockRecord) bool {
 			isTransferable[id] = true
 		}
 	}
-	return slices.ContainsFunc(sourceIDs, func(id segment.ID) bool {
+	return slices.DeleteFunc(listSourceIDs(record), func(id segment.ID) bool {
+		isRetired := t.HasKeyWithPrefix(schema.MakeRetirementKey(schema.TableRetired, record.Bucket, uploadKey, id))
 		// A plain original is the source itself, which the copy's reference protects.
-		return hasRetirement(schema.TablePurged, uploadKey, id) ||
-			id != record.OriginalHead && (hasRetirement(schema.TableRetired, uploadKey, id) || t.FindSegment(id) != nil && !isTransferable[id])
+		return id == record.OriginalHead || !isRetired && (t.FindSegment(id) == nil || isTransferable[id])
 	})
+}
+
+// canAddExtraOwners reports whether a count suffices to share foreignIDs with their owners. It does not for a part list with the same
+// last source, under which references are stored, or for a retention that also ends a part list.
+func (t *Rules) canAddExtraOwners(record *schema.LockRecord, foreignIDs []segment.ID) bool {
+	uploadKey := cmp.Or(record.OriginalKey, record.Key)
+	for entry := range t.ScanEntriesAbove(record.Bucket, uploadKey, 0) {
+		if other := entry.Object; other != nil && t.FindLastSource(other.Head, other.PartList) == getLastSource(record) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(foreignIDs, func(id segment.ID) bool {
+		var retired schema.RetiredRecord
+		t.LoadRecord(schema.MakeRetirementKey(schema.TableRetired, record.Bucket, uploadKey, id), &retired)
+		return retired.PartList != 0 || t.FindSegment(id) == nil
+	})
+}
+
+// addExtraOwners precedes the insertion of a version that has no conflict. Each of its foreign sources then outlasts one more owner.
+func (t *Rules) addExtraOwners(record *schema.LockRecord) {
+	if len(record.Segments) == 1 || t.findExistingPartList(record) != 0 {
+		return
+	}
+	for _, id := range t.listForeignSources(record) {
+		ownerCount := 0
+		t.LoadRecord(schema.MakeExtraOwnersKey(id), &ownerCount)
+		t.StoreRecord(schema.MakeExtraOwnersKey(id), ownerCount+1)
+		// A purge would otherwise schedule a second task for the retention, which would count as a further owner.
+		t.DeleteRecord(schema.MakeRetirementKey(schema.TableRetired, record.Bucket, cmp.Or(record.OriginalKey, record.Key), id))
+	}
+}
+
+// removeExtraOwner follows the end of one owner of the segment id, and reports whether that has another.
+func (t *Rules) removeExtraOwner(id segment.ID) bool {
+	ownerCount := 0
+	key := schema.MakeExtraOwnersKey(id)
+	if !t.Cluster.WasRestored || !t.LoadRecord(key, &ownerCount) {
+		return false
+	}
+	if ownerCount == 1 {
+		t.DeleteRecord(key)
+	} else {
+		t.StoreRecord(key, ownerCount-1)
+	}
+	return true
 }

@@ -135,6 +135,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	}
 	if object.IsLoggedCopy && object.LockSequence == 0 {
 		t.markVersionChanged(bucket.Name, key, object, false)
+		t.logRenamedPredecessors(bucket, key)
 	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())

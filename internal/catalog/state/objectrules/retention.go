@@ -88,7 +88,10 @@ func (t *Rules) EndRetention(due *schema.Task, budget int) int {
 	}
 	unregister := func(id segment.ID, record *schema.SegmentRecord) {
 		unregisterKeptTags(id)
-		if t.UnregisterSegment(id, record, isPurged, isErasureAwaited); id == lastSource {
+		if !t.removeExtraOwner(id) {
+			t.UnregisterSegment(id, record, isPurged, isErasureAwaited)
+		}
+		if id == lastSource {
 			t.removeReferences(due.Bucket, lastSource, references)
 		}
 	}

@@ -18,6 +18,8 @@ type Rules struct {
 	changedVersions []changedVersion
 	// copySources holds, by head, the source of each version that the command has added as an encoded copy.
 	copySources map[segment.ID]*catalog.CopySource
+	// unsortedKeys holds the keys into whose history the command has inserted older versions.
+	unsortedKeys map[catalog.KeyReference]*unsortedHistory
 }
 
 // limitWork returns limit from format 6 on. Before, a command has no such limit, because it must store what a voter of release 0.5.0 stores.

@@ -48,6 +48,8 @@ type LockRecord struct {
 	ReplacedAt catalog.Timestamp `cbor:"143,keyasint,omitempty"`
 	// Source is set in the first record of a copy that was encoded again.
 	Source *catalog.CopySource `cbor:"144,keyasint,omitempty"`
+	// RetiredDisk is the only field of an entry for a disk that has left the cluster.
+	RetiredDisk *catalog.RetiredDisk `cbor:"145,keyasint,omitempty"`
 }
 
 // VersionState is what a LockRecord says about the position of its version in the key's history.

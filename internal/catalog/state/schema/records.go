@@ -5,6 +5,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/topology"
@@ -166,6 +167,8 @@ type Task struct {
 	Unlogged     *UnloggedVersion `cbor:"162,keyasint,omitempty"`
 	// TagsOf is set if Segment holds tags that a backup may have. It is the head of their version, and needs format 6.
 	TagsOf segment.ID `cbor:"140,keyasint,omitzero"`
+	// UncheckedLockRange holds entries of the lock log from before format 6.
+	UncheckedLockRange *objectlock.LogRange `cbor:"141,keyasint,omitempty"`
 }
 
 type ExpiryTask struct {

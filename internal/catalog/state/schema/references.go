@@ -14,6 +14,12 @@ const (
 // TableKeptTags holds the former tags of a version that a backup may have. They die with its head. It is empty before format 6.
 const TableKeptTags = '8' // head segment ID -> []segment.ID, the oldest first
 
+// TableExtraOwners counts the part lists and retentions beyond the first that have a source. Only the merge of the lock log into
+// a backup from another history gives a source more than one. It is empty before format 6.
+const TableExtraOwners = '9' // segment ID -> int
+
+func MakeExtraOwnersKey(id segment.ID) []byte { return append(MakeKey(TableExtraOwners), id[:]...) }
+
 func MakeKeptTagsKey(head segment.ID) []byte { return append(MakeKey(TableKeptTags), head[:]...) }
 
 // ReferenceRecord says that a version of Key uses the sources, or has used them.
