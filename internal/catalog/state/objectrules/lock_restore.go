@@ -42,7 +42,7 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 		if record.DefaultRetention != nil {
 			bucket.DefaultRetention = *record.DefaultRetention
 			t.logLockSettings(bucket)
-		} else if !t.mergeVersion(bucket, &record) && !t.isUnlockedLater(survey.Records[index:]) {
+		} else if !t.mergeVersion(bucket, &record, survey.Records[index:]) && !t.isUnlockedLater(survey.Records[index:]) {
 			t.SetRefusal(errcode.New(errcode.Precondition, "the backup is from before another restore, and has purged or replaced data of the "+
 				"version %x of %q in bucket %q, which was locked after that restore; this catalog erases nothing, so restore the backup "+
 				"of that restore, or one made after it", catalog.GetTag(record.Object.Head), record.Key, record.Bucket))
@@ -69,13 +69,18 @@ func (t *Rules) isUnlockedLater(records []schema.LockRecord) bool {
 
 // mergeVersion leaves a missing version lost if its lock has ended, unless it is a logged copy. It returns false, and writes nothing, if a
 // locked version conflicts with the backup. The backup can have retired that if it is from a history that an earlier restore has abandoned.
-func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord) bool {
+// remaining holds record and the later ones.
+func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRecord, remaining []schema.LockRecord) bool {
 	findEntry := func() *schema.HistoryRecord {
 		return t.findVersionEntry(bucket.Name, record.Key, new(catalog.GetTag(record.Object.Head)))
 	}
 	if findEntry() == nil {
 		isLocked := record.Object.Lock.IsActive(t.ConfirmedTime)
 		if len(record.Segments) == 0 || !isLocked && !t.isCopyInsertable(bucket, record) {
+			return true
+		}
+		// Only a lock that is still active cancels a purge.
+		if t.IsPurged(bucket.Name, record.Key, record.Object.Head) && (!isLocked || t.isUnlockedLater(remaining)) {
 			return true
 		}
 		if t.conflictsWithBackup(record) {
