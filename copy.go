@@ -70,7 +70,7 @@ func (c *Client) Copy(ctx context.Context, source *Object, bucket, key string, o
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	if options.Move && recorded != nil {
+	if options.Move && recorded != nil && catalog.KeepsFileTime(key) {
 		options.fileTime = encodeFileTime(from.GetFileTime())
 	}
 	isAtomicMove := options.Move && recorded != nil && bucket == from.Bucket

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"strings"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
@@ -140,6 +141,10 @@ type SetFileTimeRequest struct {
 	Version     Tag
 	FileTime    Timestamp
 }
+
+// KeepsFileTime reports whether a move to key keeps the file time. That of a directory's marker overrules the commits before it,
+// so a moved one would date its directory before the newer files in it.
+func KeepsFileTime(key string) bool { return !strings.HasSuffix(key, "/") }
 
 // UsesFileTimeOrAppend reports whether the mutation has a field that a voter of release 0.5.0 would ignore.
 func (m *Mutation) UsesFileTimeOrAppend() bool {

@@ -29,13 +29,14 @@ file until it is written again, and exits with an error. The cause of each failu
 Writes since the last fsync are discarded if the job is killed: if a signal other than SIGPIPE ends the
 process that opened the file, or a command that wrote last and is no worker of that process. An exit code
 of 128 plus the signal counts too. The mount sees no kill of a process that /proc hides.
+If two jobs append to a file on one mount, the close of either stores what both have written.
 
 A file above 8 MiB, or one that is stored already, is written in sequence. While a large file is being
 written, it cannot be renamed, and fails if another client's append comes first. An append uploads the
 whole file again. Modes and owners are not stored, and links fail. Locks apply to this mount only.
 
-A directory is renamed key by key, and its time is that of the latest change below it. A listing ends with
-an error if it omits a key that is no valid path, or a directory that has the name of a file.`,
+A directory is renamed key by key, and its time also changes with the keys below its subdirectories.
+A listing ends with an error if it omits a key that is no valid path, or a directory with a file's name.`,
 		Args: cobra.ExactArgs(2),
 		RunE: flags.RunWithClient(func(command *cobra.Command, client *coset.Client, arguments []string) error {
 			path := objectpath.Parse(arguments[0])

@@ -24,6 +24,8 @@ type directory struct {
 
 	// listedTime is what a listing has shown, or zero. changedAt is the time of the latest change that is known otherwise.
 	listedTime, changedAt time.Time
+	// hasSetTime means that the listing has found a marker with a file time.
+	hasSetTime bool
 	// resetCount tells a listing that its time has become invalid meanwhile.
 	resetCount int
 	// hasDeletion means that a key has been deleted since the directory was found to exist.
@@ -153,6 +155,8 @@ func (s *fileSystem) countRemoval(d *directory, change int) {
 }
 
 func (s *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	s.beginChange(in.NodeId)
+	defer s.endChange()
 	key, err := s.getNewKey(in.NodeId, name)
 	if err == nil && len(key) == coset.MaxKeyLength {
 		err = errLongName
@@ -196,6 +200,8 @@ func (s *fileSystem) deleteMarker(marker *coset.ObjectInfo) error {
 }
 
 func (s *fileSystem) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	s.beginChange(header.NodeId)
+	defer s.endChange()
 	key, err := s.getChildKey(header.NodeId, name)
 	if err != nil {
 		return s.reportError("rmdir", key, err)

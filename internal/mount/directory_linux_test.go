@@ -74,6 +74,26 @@ func testDirectoryTimes(f fixture) {
 	require.EqualValues(f, 1_000_000_000, second.getTime("empty").Unix())
 	f.runScript("touch -d @1000000000 empty/a")
 	require.True(f, second.getTime("empty").After(changedAt))
+
+	f.runScript("mkdir -p outer/inner; touch -d @1000000000 outer; stat outer; touch -d @1100000000 outer/inner")
+	for _, mounted := range []fixture{f, second} {
+		require.EqualValues(f, 1_000_000_000, mounted.getTime("outer").Unix())
+	}
+
+	// A first page that ends in done/ has no key of empty/ and outer/.
+	system, err := newFileSystem(f.Context(), Options{Client: f.other, Bucket: f.bucket, Prefix: f.getKey("")})
+	require.NoError(f, err)
+	f.putText("outer/new", "text")
+	var estimate timeEstimate
+	require.NoError(f, system.addLaterEntries(&estimate, f.getKey(""), f.getKey("done/")))
+	require.Equal(f, f.getTime("outer/new"), estimate.time)
+}
+
+func testRenameBesideNewEntries(f fixture) {
+	output := f.runScript(`mkdir -p old/sample; cd old/sample
+		for index in 1 2 3 4 5 6; do mkdir $index; done & until test -d 1; do :; done
+		mv "$0/old" "$0/new"; wait $!; ls "$0"; ls`)
+	require.Equal(f, "new\n1\n2\n3\n4\n5\n6\n", output)
 }
 
 func testListingIsTrueOrFails(f fixture) {

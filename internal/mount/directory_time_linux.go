@@ -3,16 +3,25 @@ package mount
 import (
 	"errors"
 	"iter"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tinmoor/coset"
 )
 
-// maxChangePageCount bounds the work of one stat. After more changes, each directory is listed again.
-const maxChangePageCount = 8
+const (
+	// maxChangePageCount bounds the work of one stat. After more changes, each directory is listed again.
+	maxChangePageCount = 8
+	// maxListedChildCount bounds it too. A directory with more subdirectories gets the time of its first stat.
+	maxListedChildCount = 1000
+	// firstKeyCount is the number of keys that represent a subdirectory, of which the first may be markers whose time was set.
+	firstKeyCount = 16
+)
 
 // changeReader follows the bucket's change log, so that a stat of a directory needs no listing after the first.
 type changeReader struct {
@@ -48,19 +57,30 @@ func (d *directory) resetTime() {
 // timeEstimate computes the time of a directory from the keys below it, which it takes in the order of a listing.
 type timeEstimate struct {
 	time time.Time
-	// setAt is when the time was last set, by a rename or by a program. Earlier commits then count only with their file time.
+	// setAt is when the time was last set, by a rename or by a program, or zero. Earlier commits do not count.
 	setAt time.Time
 }
 
 func (e *timeEstimate) addObject(prefix string, object coset.ObjectInfo) {
-	if object.Key == prefix && !object.FileTime.IsZero() {
-		e.setAt = object.ModifiedAt
-	}
-	if object.ModifiedAt.After(e.setAt) {
+	// Setting the time of a directory does not change its parent.
+	isSetTime := strings.HasSuffix(object.Key, "/") && !object.FileTime.IsZero()
+	switch {
+	case isSetTime && object.Key == prefix:
+		if e.setAt.IsZero() {
+			e.time = object.FileTime
+			e.setAt = object.ModifiedAt
+		}
+	case !isSetTime && object.ModifiedAt.After(e.setAt):
 		e.time = getLater(e.time, object.ModifiedAt)
-	} else {
-		e.time = getLater(e.time, object.GetFileTime())
 	}
+}
+
+// getTime takes the commit time of the directory's first key, for one that has only directories whose times were set.
+func (e *timeEstimate) getTime(fallback time.Time) time.Time {
+	if e.time.IsZero() {
+		return fallback
+	}
+	return e.time
 }
 
 // listAncestors yields the prefix of each directory that contains key, from the outermost one to key itself if that is a marker.
@@ -126,12 +146,16 @@ func (s *fileSystem) applyChanges(changes []coset.Change, hasGap bool) {
 				continue
 			}
 			d := node.directory
-			d.changedAt = getLater(d.changedAt, change.Time)
 			d.hasDeletion = d.hasDeletion || change.Kind == coset.ChangeDelete
-			if prefix == change.Key && change.Kind == coset.ChangeWrite {
-				// The new marker has the time.
+			switch isMarkerWrite := change.Kind == coset.ChangeWrite && strings.HasSuffix(change.Key, "/"); {
+			case isMarkerWrite && prefix == change.Key:
 				d.changedAt = time.Time{}
 				d.resetTime()
+			case isMarkerWrite && (d.hasSetTime || d.listedTime.IsZero()):
+				// Only a listing tells a new directory from a change of a directory's time.
+				d.resetTime()
+			default:
+				d.changedAt = getLater(d.changedAt, change.Time)
 			}
 		}
 	}
@@ -162,7 +186,7 @@ func (s *fileSystem) refreshDirectory(d *directory, prefix string) error {
 	return nil
 }
 
-// listDirectoryTime examines the directory's own files, and the first page of all keys below it.
+// listDirectoryTime examines the first page of all keys below the directory, and then its entries.
 func (s *fileSystem) listDirectoryTime(d *directory, prefix string, resetCount int) error {
 	objects, err := s.listFirstKeys(prefix, coset.MaxPageSize)
 	if err != nil {
@@ -175,24 +199,57 @@ func (s *fileSystem) listDirectoryTime(d *directory, prefix string, resetCount i
 		estimate.addObject(prefix, object)
 	}
 	if len(objects) == coset.MaxPageSize {
-		err = s.visitPages(prefix, func(page coset.ListPage) {
-			for _, object := range page.Objects {
-				estimate.addObject(prefix, object)
-			}
-		})
+		err = s.addLaterEntries(&estimate, prefix, objects[len(objects)-1].Key)
 	}
-	if len(objects) == 0 || errors.Is(err, errTooManyEntries) {
-		// A time that is too old would let a cleanup delete new files.
-		estimate.time = time.Now()
-	} else if err != nil {
+	// A time that is too old would let a cleanup delete new files.
+	listedTime := time.Now()
+	if err == nil && len(objects) > 0 {
+		listedTime = estimate.getTime(objects[0].ModifiedAt)
+	} else if err != nil && !errors.Is(err, errTooManyEntries) {
 		return err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if d.resetCount == resetCount {
-		d.listedTime = estimate.time
+		d.listedTime = listedTime
+		d.hasSetTime = !estimate.setAt.IsZero()
 	}
 	return nil
+}
+
+// addLaterEntries adds the directory's own files, and the first keys of each subdirectory after lastKey. No key is older than
+// its directory, so the result is no older than the creation of any entry.
+func (s *fileSystem) addLaterEntries(estimate *timeEstimate, prefix, lastKey string) error {
+	var children []string
+	err := s.visitPages(prefix, func(page coset.ListPage) {
+		for _, object := range page.Objects {
+			estimate.addObject(prefix, object)
+		}
+		for _, child := range page.Prefixes {
+			if child > lastKey {
+				children = append(children, child)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	} else if len(children) > maxListedChildCount {
+		return errTooManyEntries
+	}
+	firstKeys := make([][]coset.ObjectInfo, len(children))
+	var listings errgroup.Group
+	listings.SetLimit(requestConcurrency)
+	for index, child := range children {
+		listings.Go(func() (err error) {
+			firstKeys[index], err = s.listFirstKeys(child, firstKeyCount)
+			return err
+		})
+	}
+	err = listings.Wait()
+	for _, object := range slices.Concat(firstKeys...) {
+		estimate.addObject(prefix, object)
+	}
+	return err
 }
 
 // setDirectoryTime stores a new version of the marker, which keeps its tags and metadata. The root of a bucket has no marker.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"os"
 	"os/exec"
 	"syscall"
@@ -40,6 +41,7 @@ func testKilledJobStoresNothing(f fixture) {
 		"dash":       `sh -c 'sh -c "echo one; kill -TERM \$\$" >dash; exit $?' || true`,
 		"silent":     `sh -c 'sh -c "kill -KILL \$\$" >silent; exit $?' || true`,
 		"nested":     `bash -c '{ /bin/echo one >>/dev/stdout; kill -KILL $$; } >nested' || true`,
+		"failing":    `{ echo one; bash -c 'sh -c "echo two; kill -TERM \$\$"; exit 1' || true; } >failing`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
@@ -84,6 +86,7 @@ func testSuccessfulJobKeepsFile(f fixture) {
 		"terminated": `{ echo one; sh -c 'echo two; kill -TERM $$' || true; } >terminated`,
 		"continued":  `{ sh -c 'echo one; kill -KILL $$' || true; echo two; } >continued`,
 		"exit":       `bash -c 'exec >exit; echo one; sh -c "echo two; kill -KILL \$\$"; exit 0'`,
+		"log":        `perl -e 'fork or do { open(my $log, ">>", "log"); syswrite($log, "one\ntwo\n"); kill("TERM", $$); sleep }; wait'`,
 		"pipe":       `bash -c 'exec >pipe; echo one; echo two; kill -PIPE $$' | true`,
 	} {
 		f.runJob(script)
@@ -152,4 +155,13 @@ func testAppendDoesNotWaitForAnotherJob(f fixture) {
 	f.writeText(running, "three\n")
 	require.NoError(f, running.Close())
 	require.Equal(f, "one\ntwo\nthree\n", f.getStoredText("a"))
+}
+
+func testCloseOfIdleOpenReportsFailure(f fixture) {
+	f.expectLoss()
+	f.putText("a", "old")
+	author, idle := f.openFile("a", os.O_WRONLY|os.O_APPEND), f.openFile("a", os.O_WRONLY|os.O_APPEND)
+	f.writeText(author, "one")
+	require.NoError(f, f.other.Delete(f.Context(), f.bucket, f.getKey("a")))
+	require.ErrorIs(f, errors.Join(author.Close(), idle.Close()), syscall.ESTALE)
 }

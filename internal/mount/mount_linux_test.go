@@ -147,6 +147,8 @@ func TestMount(t *testing.T) {
 		"successful job keeps its file":       testSuccessfulJobKeepsFile,
 		"unseen failure fails later opens":    testUnseenFailureFailsLaterOpens,
 		"append waits for no other job":       testAppendDoesNotWaitForAnotherJob,
+		"idle open reports the failure":       testCloseOfIdleOpenReportsFailure,
+		"rename beside new entries":           testRenameBesideNewEntries,
 		"sent descriptor is a holder":         testSentDescriptorIsHolder,
 		"release follows an undecided close":  testReleasePublishesAfterUndecidedClose,
 		"synchronous write commits":           testSynchronousWriteCommits,

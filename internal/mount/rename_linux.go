@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -17,16 +18,31 @@ import (
 	"github.com/tinmoor/coset"
 )
 
-// moveConcurrency is the number of keys that the rename of a directory moves at a time.
-const moveConcurrency = 16
+// requestConcurrency is the number of keys that one request moves or lists at a time.
+const requestConcurrency = 16
+
+// errDirectory tells Rename to start again, as the rename of a directory.
+var errDirectory = errors.New("the source is a directory")
 
 func (s *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	s.beginChange(in.NodeId, in.Newdir)
+	source, err := s.renameEntry(in, oldName, newName, func(string, string) error { return errDirectory })
+	s.endChange()
+	if errors.Is(err, errDirectory) {
+		s.directoryRenameMutex.Lock()
+		defer s.directoryRenameMutex.Unlock()
+		source, err = s.renameEntry(in, oldName, newName, s.moveDirectory)
+	}
+	return s.reportError("rename", source, err)
+}
+
+func (s *fileSystem) renameEntry(in *fuse.RenameIn, oldName, newName string, moveDirectory func(source, destination string) error) (source string, err error) {
 	source, sourceErr := s.getChildKey(in.NodeId, oldName)
 	destination, destinationErr := s.getNewKey(in.Newdir, newName)
 	if err := cmp.Or(sourceErr, destinationErr); err != nil {
-		return s.reportError("rename", source, err)
+		return source, err
 	} else if in.Flags&^unix.RENAME_NOREPLACE != 0 {
-		return s.reportError("rename", source, refusal{syscall.EINVAL, "only the flag RENAME_NOREPLACE is supported"})
+		return source, refusal{syscall.EINVAL, "only the flag RENAME_NOREPLACE is supported"}
 	}
 	rename := func() error { return s.moveFile(source, destination, in.Flags != 0) }
 	s.mutex.Lock()
@@ -36,17 +52,17 @@ func (s *fileSystem) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newNa
 	if hasFile && hasDirectory {
 		stored, err := s.statKey(source)
 		if err != nil {
-			return s.reportError("rename", source, err)
+			return source, err
 		}
 		hasDirectory = stored == nil && !slices.Contains(s.listDrafts(source), source)
 	}
 	if hasDirectory {
-		rename = func() error { return s.moveDirectory(source+"/", destination+"/") }
+		rename = func() error { return moveDirectory(source+"/", destination+"/") }
 	}
 	if in.NodeId == in.Newdir {
-		return s.reportError("rename", source, rename())
+		return source, rename()
 	}
-	return s.reportError("rename", source, s.removeEntry(in.NodeId, rename))
+	return source, s.removeEntry(in.NodeId, rename)
 }
 
 // moveFile renames a key and its draft. With isExclusive, it replaces no other file.
@@ -136,24 +152,46 @@ func (f *file) moveVersion(key string, isExclusive bool) error {
 	return err
 }
 
+// findRename returns the prefix of d. If a rename is moving its keys, it also returns a channel that is closed at the end.
+func (s *fileSystem) findRename(d *directory) (prefix string, renamed <-chan struct{}) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.renamed != nil && strings.HasPrefix(d.prefix, s.renamedPrefix) {
+		return d.prefix, s.renamed
+	}
+	return d.prefix, nil
+}
+
 // waitForPrefix returns the prefix of d once no rename is moving its keys.
 func (s *fileSystem) waitForPrefix(d *directory) string {
 	for {
-		var renamed chan struct{}
-		s.mutex.Lock()
-		prefix := d.prefix
-		for source, done := range s.renames {
-			if strings.HasPrefix(prefix, source) {
-				renamed = done
-			}
-		}
-		s.mutex.Unlock()
+		prefix, renamed := s.findRename(d)
 		if renamed == nil {
 			return prefix
 		}
 		<-renamed
 	}
 }
+
+// beginChange takes the node IDs of directories whose entries a request changes. Until endChange, no rename moves them.
+func (s *fileSystem) beginChange(ids ...uint64) {
+	for {
+		var renamed <-chan struct{}
+		s.changeMutex.RLock()
+		for _, id := range ids {
+			if _, found := s.findRename(s.getInode(id).directory); found != nil {
+				renamed = found
+			}
+		}
+		if renamed == nil {
+			return
+		}
+		s.changeMutex.RUnlock()
+		<-renamed
+	}
+}
+
+func (s *fileSystem) endChange() { s.changeMutex.RUnlock() }
 
 // directoryMove is the rename of a directory. Each key is moved atomically. One that another client stores meanwhile keeps its name.
 type directoryMove struct {
@@ -167,13 +205,17 @@ type directoryMove struct {
 
 func (s *fileSystem) moveDirectory(source, destination string) error {
 	done := make(chan struct{})
+	// The changes that have begun must be in the listing.
+	s.changeMutex.Lock()
 	s.mutex.Lock()
-	s.renames[source] = done
+	s.renamedPrefix = source
+	s.renamed = done
 	s.mutex.Unlock()
+	s.changeMutex.Unlock()
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		delete(s.renames, source)
+		s.renamed = nil
 		close(done)
 	}()
 	marker, err := s.checkEmpty(destination)
@@ -240,7 +282,7 @@ func (m *directoryMove) listNames() error {
 func (s *fileSystem) moveKeys(names []string, source, destination string) (movedNames []string, err error) {
 	var mutex sync.Mutex
 	moves, ctx := errgroup.WithContext(s.ctx)
-	moves.SetLimit(moveConcurrency)
+	moves.SetLimit(requestConcurrency)
 	for _, name := range names {
 		moves.Go(func() error {
 			err := ctx.Err()
@@ -284,23 +326,14 @@ func (m *directoryMove) renameInodes() {
 	}
 }
 
-// restoreTimes sets the time of a directory after those below it, whose markers would count as changes. The keys are moved, so a
-// failure is only logged.
+// restoreTimes only logs a failure, because the keys are moved.
 func (m *directoryMove) restoreTimes() {
-	levels := map[int][]string{}
-	for name := range m.times {
-		depth := strings.Count(name, "/")
-		levels[depth] = append(levels[depth], name)
-	}
-	for depth := len(levels) - 1; depth >= 0; depth-- {
-		var changes errgroup.Group
-		changes.SetLimit(moveConcurrency)
-		for _, name := range levels[depth] {
-			changes.Go(func() error { return m.system.setDirectoryTime(m.destination+name, m.times[name].time) })
-		}
-		if err := changes.Wait(); err != nil {
-			m.system.reportError("keeping the times of a renamed directory", m.destination, err)
-			return
+	changes, ctx := errgroup.WithContext(m.system.ctx)
+	changes.SetLimit(requestConcurrency)
+	for name, estimate := range m.times {
+		if ctx.Err() == nil {
+			changes.Go(func() error { return m.system.setDirectoryTime(m.destination+name, estimate.getTime(time.Now())) })
 		}
 	}
+	m.system.reportError("keeping the times of a renamed directory", m.destination, changes.Wait())
 }

@@ -75,6 +75,8 @@ func (s *fileSystem) openFile(node *inode, threadID, flags uint32, isRetry bool)
 }
 
 func (s *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
+	s.beginChange(in.NodeId)
+	defer s.endChange()
 	key, err := s.getNewKey(in.NodeId, name)
 	if err == nil {
 		err = s.Client.CheckWriteGrant(s.ctx, s.Bucket, key)
@@ -232,12 +234,16 @@ func (s *fileSystem) setAttributes(node *inode, in *fuse.SetAttrIn) error {
 	case !isSet:
 		return nil
 	case node.directory != nil:
+		s.beginChange(node.id)
+		defer s.endChange()
 		return s.setDirectoryTime(s.waitForPrefix(node.directory), fileTime)
 	}
 	return node.file.setFileTime(fileTime)
 }
 
 func (s *fileSystem) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	s.beginChange(header.NodeId)
+	defer s.endChange()
 	key, err := s.getChildKey(header.NodeId, name)
 	if err != nil {
 		return s.reportError("delete", key, err)

@@ -45,6 +45,9 @@ type fileSystem struct {
 	// bufferMemory counts the bytes of the drafts in memory.
 	bufferMemory *semaphore.Weighted
 	changes      changeReader
+	// changeMutex is shared by the requests that change entries; see beginChange. directoryRenameMutex is acquired before it.
+	changeMutex          sync.RWMutex
+	directoryRenameMutex sync.Mutex
 
 	// mutex guards the fields below, and is never held during a call of the client or a read of /proc.
 	mutex sync.Mutex
@@ -61,8 +64,9 @@ type fileSystem struct {
 	drafts       map[*file]bool
 	// changingDirectories has those with a removalCount.
 	changingDirectories map[*directory]bool
-	// renames has a channel for the prefix of each directory that is being renamed, which is closed at the end.
-	renames map[string]chan struct{}
+	// renamed, unless nil, is closed when the rename of the directory renamedPrefix has ended.
+	renamed       chan struct{}
+	renamedPrefix string
 	// outdatedVersions, lossCount and lastLostKey are what recordLoss has recorded.
 	outdatedVersions map[string]coset.ObjectInfo
 	lossCount        int
@@ -83,7 +87,7 @@ func newFileSystem(ctx context.Context, options Options) (*fileSystem, error) {
 		streamSlots: make(chan struct{}, max(1, memoryLimit/memoryBytesPerStream)), bufferMemory: semaphore.NewWeighted(memoryLimit / 4),
 		inodes: map[uint64]*inode{}, handles: map[uint64]any{}, files: map[string]*file{}, directories: map[string]*inode{},
 		usedNumbers: map[uint64]bool{}, reservations: map[uint32]*reservation{}, drafts: map[*file]bool{},
-		changingDirectories: map[*directory]bool{}, renames: map[string]chan struct{}{}, outdatedVersions: map[string]coset.ObjectInfo{},
+		changingDirectories: map[*directory]bool{}, outdatedVersions: map[string]coset.ObjectInfo{},
 	}
 	// The first inode gets the node ID of the root.
 	s.addDirectory(options.Prefix)

@@ -282,6 +282,8 @@ func (w *writer) flush(threadID uint32) error {
 	d := f.draft
 	if d == nil || !slices.Contains(d.authors, w) {
 		w.job.RecordClose(threadID)
+		// This may be the last descriptor of the file, which the close of an author has taken for its own.
+		w.closeOtherOpens()
 		return w.err
 	}
 	result := w.findHolders()
@@ -289,18 +291,26 @@ func (w *writer) flush(threadID uint32) error {
 	// With several opens, a descriptor that was found may belong to another one.
 	w.mayBeClosed = result == holders.Undecided || len(f.writers) > 1
 	if result == holders.NoHolder || w.job.IsOpenerKilled() {
-		// The RELEASE of another open may be on its way.
-		for _, other := range slices.Clone(d.authors) {
-			if other != w && other.mayBeClosed && other.findHolders() == holders.NoHolder {
-				_ = other.leaveDraft()
-			}
-		}
+		w.closeOtherOpens()
 		return w.leaveDraft()
 	}
 	if result == holders.HeldUntilExec && isOpener {
 		f.waitForDraft(execTimeout)
 	}
 	return d.err
+}
+
+// closeOtherOpens does not wait for the RELEASE of the authors that have no descriptor left.
+func (w *writer) closeOtherOpens() {
+	f := w.getFile()
+	if f.draft == nil {
+		return
+	}
+	for _, other := range slices.Clone(f.draft.authors) {
+		if other != w && other.mayBeClosed && other.findHolders() == holders.NoHolder {
+			f.system.reportError("close", f.key, other.leaveDraft())
+		}
+	}
 }
 
 func (w *writer) findHolders() holders.Result {
@@ -350,7 +360,12 @@ func (w *writer) leaveDraft() error {
 	default:
 		// The loss is recorded under the mutex, so before any open of the file proceeds.
 		if err := f.publishDraft(); err != nil {
-			w.err = errors.Join(w.err, err)
+			// The program may check only the close of its other open.
+			for _, other := range f.writers {
+				if other == w || other.isNested || w.isNested {
+					other.err = errors.Join(other.err, err)
+				}
+			}
 			f.recordLoss(err)
 		}
 	}

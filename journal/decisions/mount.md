@@ -53,6 +53,7 @@ So it is if another open of the file has the same flags, because `/proc` does no
 |---|---|---|
 | A shell ignores the error of its `close`, or a program exits without one | The error has no other way to the program. The cause can arise after the last write. | Point 3: early checks, failing opens, the mount's exit code |
 | The descriptor is in transit in a Unix socket, or only mapped | It is in no table, and FLUSH equals that of a last close. | That close publishes. Later writes continue the file. The same holds for an older process of another process group that has received it and not written yet: reading all tables of a machine at each close is too slow. |
+| A forked worker opens a file without `O_APPEND`, and its parent stops it | A pool that has finished and one that is abandoned send the same signal. | Discarded, because the file may be incomplete |
 | Two machines create a file with `O_EXCL` | The open would have to publish an empty version, against point 1. | Both opens succeed, and the second close fails. `mkdir` is a lock. |
 | The holders are hidden | The two runs above | RELEASE publishes, just after `close` has returned. A kill outside the PID namespace is not seen. |
 | A writer other than the opener is killed, and the opener closes the file and runs on | `sh -c 'tool > file; exit $?'` and `sh -c 'tool > file; exit 0'` are the same up to that close. One is a killed job, and one succeeds. | The rule below |
@@ -65,10 +66,10 @@ A process counts as killed if a signal other than SIGPIPE ends it, or if it exit
 
 | Killed while it has the file | Result |
 |---|---|
-| The opener | Discarded |
-| A process that has not written, itself or through a child | No effect, unless nothing is written yet. It then counts as a writer. |
-| A worker: a fork without `execve`, while the opener has the file or by SIGTERM; or any writer by SIGTERM, if another has written too | No effect |
-| Another writer | Discarded, and the opener's `close` fails, unless another process writes afterwards or the opener exits with 0 while it has the file |
+| The opener | Discarded, except for a worker's log: a fork without `execve` that appends through its own descriptor, and gets SIGTERM while its parent runs |
+| A fork without `execve`, while the opener has the file or by SIGTERM | No effect |
+| A command that has not written, or one that gets SIGTERM, after another process has written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
+| Another command | Discarded, and the opener's `close` fails, unless another process writes afterwards or the opener exits with 0 while it has the file |
 
 Release 0.5.0 discarded the file for any killed writer, and so lost the log of every Python `Pool`.
 
@@ -107,6 +108,7 @@ Sealing it would hide it from the voters, but cost each `stat` a read of shares 
 
 A directory exists while it has a key. `mkdir` stores an empty object under `name/` if there is none, and so does the removal of a directory's last key.
 Its time is that of the latest change below it: from a listing at first, and then from the bucket's change log. A deletion before that listing leaves no trace.
+Above 1,000 keys, the listing takes only the first keys of each subdirectory, so the time is at least that of a disk. Setting the time stores it in the marker, and overrules earlier commits.
 A listing that has to omit a key ends with an error. A rename moves each key with the library's move, and is not atomic; EXDEV made `mv` delete what it had not copied.
 
 ## Measured

@@ -27,6 +27,10 @@ type Job struct {
 	isOpenerKilled bool
 	// killedWriter, unless nil, has left the file incomplete, and no other process has continued it.
 	killedWriter *process
+	// stoppedCommand, unless nil, was killed in a way that counts only if one of its ancestors fails too. No write has followed.
+	stoppedCommand *process
+	// logParentID is the opener's parent if the opener appends through a descriptor of its own, not a shell's redirection. Otherwise it is 0.
+	logParentID int
 }
 
 type process struct {
@@ -75,6 +79,13 @@ func (j *Job) RecordWrite(threadID uint32) {
 	if isFirstWrite {
 		j.writerCount++
 	}
+	if isFirstWrite && writer == j.opener {
+		const logFlags = syscall.O_APPEND | syscall.O_CLOEXEC
+		if flags, _ := listDescriptorFlags(writer.id, j.file); len(flags) == 1 && flags[0]&logFlags == logFlags {
+			j.logParentID = readStatus(writer.id, "PPid")
+		}
+	}
+	j.stoppedCommand = nil
 	isContinuation := true
 	for ancestor := writer; ancestor != nil; ancestor = ancestor.parent {
 		isContinuation = isContinuation && ancestor != j.killedWriter
@@ -112,8 +123,8 @@ func (j *Job) mayHaveDescriptor(processID int) bool {
 func (j *Job) RecordClose(threadID uint32) (isOpener bool) {
 	closerID := getProcessID(threadID)
 	// A command can be killed before its first output, as a sort that runs out of memory is.
-	if j.writerCount == 0 && j.processes[closerID] == nil && findExit(closerID) != nil {
-		j.processes[closerID] = &process{id: closerID}
+	if j.processes[closerID] == nil && findExit(closerID).isKill() {
+		j.trackProcess(closerID)
 	}
 	// The order matters, because the exit of the opener overrules that of a writer.
 	for _, tracked := range j.processes {
@@ -144,23 +155,40 @@ func (j *Job) checkExit(tracked *process) {
 	if ending == nil {
 		return
 	}
-	signal := ending.getSignal()
-	// SIGPIPE is the ordinary end of a pipeline's first command.
-	isKilled := signal != 0 && signal != syscall.SIGPIPE
 	// SIGTERM is how a program stops its workers.
-	isWorker := ending.isFork && !j.opener.hasClosed || signal == syscall.SIGTERM && (ending.isFork || j.writerCount > tracked.writerCount)
+	isStopped := ending.getSignal() == syscall.SIGTERM
+	hasOtherWriter := j.writerCount > tracked.writerCount
 	switch {
-	case tracked == j.opener && isKilled:
-		j.isOpenerKilled = true
-	case tracked == j.opener && ending.status == 0 && ending.status.Exited():
+	case tracked == j.opener && ending.status == 0:
 		j.killedWriter = nil
-	case isKilled && !isWorker:
+	case !ending.isKill():
+		// timeout(1) fails like this after it has stopped its command.
+		if ending.status.ExitStatus() > 0 && tracked.isAncestorOf(j.stoppedCommand) {
+			j.killedWriter = tracked
+		}
+	case tracked == j.opener:
+		isLogOfWorker := ending.isFork && isStopped && j.logParentID != 0 && isRunning(j.logParentID)
+		j.isOpenerKilled = !isLogOfWorker
+	case ending.isFork && (isStopped || !j.opener.hasClosed):
+	case hasOtherWriter && (isStopped || tracked.writerCount == 0):
+		j.stoppedCommand = tracked
+	default:
 		j.killedWriter = tracked
 	}
 	// An exit status of 0 can also be that of a first thread whose process runs on.
 	if ending.status != 0 {
 		j.forgetProcess(tracked)
 	}
+}
+
+// isAncestorOf is false for nil.
+func (p *process) isAncestorOf(descendant *process) bool {
+	for ; descendant != nil; descendant = descendant.parent {
+		if descendant.parent == p {
+			return true
+		}
+	}
+	return false
 }
 
 // IsOpenerKilled reports whether the job is killed, whatever its other processes do.
@@ -170,4 +198,7 @@ func (j *Job) IsOpenerKilled() bool { return j.isOpenerKilled }
 func (j *Job) IsKilled() bool { return j.isOpenerKilled || j.killedWriter != nil }
 
 // RecordSync states that everything written so far is stored.
-func (j *Job) RecordSync() { j.killedWriter = nil }
+func (j *Job) RecordSync() {
+	j.killedWriter = nil
+	j.stoppedCommand = nil
+}

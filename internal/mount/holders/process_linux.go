@@ -111,6 +111,18 @@ func (e *exit) getSignal() syscall.Signal {
 	return 0
 }
 
+// isKill is false for nil, and for SIGPIPE, which is the ordinary end of a pipeline's first command.
+func (e *exit) isKill() bool {
+	return e != nil && e.getSignal() != 0 && e.getSignal() != syscall.SIGPIPE
+}
+
+// isRunning is false for a process that is ending, or for which a SIGKILL or SIGTERM is pending.
+func isRunning(processID int) bool {
+	path := fmt.Sprintf("/proc/%d/status", processID)
+	pendingSignals := readNumber(path, "SigPnd", 16) | readNumber(path, "ShdPnd", 16)
+	return pendingSignals&(1<<(syscall.SIGKILL-1)|1<<(syscall.SIGTERM-1)) == 0 && hasMemory(processID)
+}
+
 // Identity is the device and the inode number of a file. Unlike its path, they are the same in every namespace and after a rename.
 type Identity struct {
 	Device, InodeNumber uint64

@@ -61,7 +61,7 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	if prepared.references = t.ListReferences(prepared.lastSource); len(prepared.references) >= catalog.MaxReferenceCount {
 		return nil, errcode.New(errcode.InvalidPart, "the segments of key %q have had %d users", from.Key, len(prepared.references))
 	}
-	if from.IsMoved && t.HasFormat6() {
+	if from.IsMoved && t.HasFormat6() && catalog.KeepsFileTime(request.Key) {
 		object.FileTime = cmp.Or(original.FileTime, original.ModifiedAt)
 	}
 	// A copy costs as much as its original, which it may outlast. A move changes no lab's usage.
