@@ -22,8 +22,9 @@ type directory struct {
 	// removalCount counts the removals of entries that are in progress, during which the directory may have no key.
 	removalCount int
 
-	// listedTime is what a listing has shown, or zero. changedAt is the time of the latest change that is known otherwise.
-	listedTime, changedAt time.Time
+	// listedTime is what a listing has shown, or zero. changedAt and nestedChangedAt are the times of the latest changes
+	// that are known otherwise: of its own files, and of the keys in its subdirectories.
+	listedTime, changedAt, nestedChangedAt time.Time
 	// hasSetTime means that the listing has found a marker with a file time.
 	hasSetTime bool
 	// resetCount tells a listing that its time has become invalid meanwhile.

@@ -75,10 +75,12 @@ func testDirectoryTimes(f fixture) {
 	f.runScript("touch -d @1000000000 empty/a")
 	require.True(f, second.getTime("empty").After(changedAt))
 
-	f.runScript("mkdir -p outer/inner; touch -d @1000000000 outer; stat outer; touch -d @1100000000 outer/inner")
+	f.runScript("mkdir -p outer/inner; touch -d @1000000000 outer; stat outer; touch outer/inner/a; touch -d @1100000000 outer/inner")
 	for _, mounted := range []fixture{f, second} {
 		require.EqualValues(f, 1_000_000_000, mounted.getTime("outer").Unix())
 	}
+	f.runScript("mkdir outer/later; touch -d @1100000000 outer/later")
+	require.True(f, second.getTime("outer").After(changedAt))
 
 	// A first page that ends in done/ has no key of empty/ and outer/.
 	system, err := newFileSystem(f.Context(), Options{Client: f.other, Bucket: f.bucket, Prefix: f.getKey("")})

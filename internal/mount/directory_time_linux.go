@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"iter"
+	"path"
 	"slices"
 	"strings"
 	"sync"
@@ -46,7 +47,10 @@ func (d *directory) getTime() time.Time {
 	if d.listedTime.IsZero() {
 		return time.Now()
 	}
-	return getLater(d.listedTime, d.changedAt)
+	if d.hasSetTime {
+		return getLater(d.listedTime, d.changedAt)
+	}
+	return getLater(d.listedTime, getLater(d.changedAt, d.nestedChangedAt))
 }
 
 func (d *directory) resetTime() {
@@ -59,6 +63,8 @@ type timeEstimate struct {
 	time time.Time
 	// setAt is when the time was last set, by a rename or by a program, or zero. Earlier commits do not count.
 	setAt time.Time
+	// skippedPrefix, unless empty, is a subdirectory whose time was set too. Its keys do not count, because rsync copies them later.
+	skippedPrefix string
 }
 
 func (e *timeEstimate) addObject(prefix string, object coset.ObjectInfo) {
@@ -70,6 +76,9 @@ func (e *timeEstimate) addObject(prefix string, object coset.ObjectInfo) {
 			e.time = object.FileTime
 			e.setAt = object.ModifiedAt
 		}
+	case e.skippedPrefix != "" && strings.HasPrefix(object.Key, e.skippedPrefix):
+	case isSetTime && !e.setAt.IsZero():
+		e.skippedPrefix = object.Key
 	case !isSetTime && object.ModifiedAt.After(e.setAt):
 		e.time = getLater(e.time, object.ModifiedAt)
 	}
@@ -147,13 +156,18 @@ func (s *fileSystem) applyChanges(changes []coset.Change, hasGap bool) {
 			}
 			d := node.directory
 			d.hasDeletion = d.hasDeletion || change.Kind == coset.ChangeDelete
-			switch isMarkerWrite := change.Kind == coset.ChangeWrite && strings.HasSuffix(change.Key, "/"); {
-			case isMarkerWrite && prefix == change.Key:
+			isNested := strings.Contains(change.Key[len(prefix):], "/")
+			switch {
+			case prefix == change.Key && change.Kind == coset.ChangeWrite:
 				d.changedAt = time.Time{}
+				d.nestedChangedAt = time.Time{}
 				d.resetTime()
-			case isMarkerWrite && (d.hasSetTime || d.listedTime.IsZero()):
-				// Only a listing tells a new directory from a change of a directory's time.
-				d.resetTime()
+			case isNested:
+				d.nestedChangedAt = getLater(d.nestedChangedAt, change.Time)
+				// Only a listing tells whether the subdirectory counts.
+				if d.hasSetTime && change.Kind == coset.ChangeWrite {
+					d.resetTime()
+				}
 			default:
 				d.changedAt = getLater(d.changedAt, change.Time)
 			}
@@ -182,7 +196,7 @@ func (s *fileSystem) refreshDirectory(d *directory, prefix string) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	d.hasDeletion = d.changedAt != before.changedAt
+	d.hasDeletion = d.changedAt != before.changedAt || d.nestedChangedAt != before.nestedChangedAt
 	return nil
 }
 
@@ -250,6 +264,24 @@ func (s *fileSystem) addLaterEntries(estimate *timeEstimate, prefix, lastKey str
 		estimate.addObject(prefix, object)
 	}
 	return err
+}
+
+// updateParentTime precedes the first setting of the time of the directory prefix. A parent whose time is set ignores that directory
+// from then on, so it must show its creation now.
+func (s *fileSystem) updateParentTime(prefix string) error {
+	parent, _ := path.Split(strings.TrimSuffix(prefix, "/"))
+	if parent == "" || prefix == s.Prefix {
+		return nil
+	}
+	parentMarker, err := s.statKey(parent)
+	if err != nil || parentMarker == nil || parentMarker.FileTime.IsZero() {
+		return err
+	}
+	marker, err := s.statKey(prefix)
+	if err != nil || marker != nil && (!marker.FileTime.IsZero() || marker.ModifiedAt.Before(parentMarker.ModifiedAt)) {
+		return err
+	}
+	return s.setDirectoryTime(parent, time.Now())
 }
 
 // setDirectoryTime stores a new version of the marker, which keeps its tags and metadata. The root of a bucket has no marker.

@@ -318,6 +318,9 @@ func (m *directoryMove) renameInodes() {
 		d := node.directory
 		if estimate := m.times[name]; estimate != nil {
 			estimate.time = getLater(estimate.time, d.changedAt)
+			if estimate.setAt.IsZero() {
+				estimate.time = getLater(estimate.time, d.nestedChangedAt)
+			}
 		}
 		delete(s.directories, prefix)
 		d.prefix = m.destination + name
@@ -328,6 +331,7 @@ func (m *directoryMove) renameInodes() {
 
 // restoreTimes only logs a failure, because the keys are moved.
 func (m *directoryMove) restoreTimes() {
+	m.system.reportError("changing the time of the parent", m.destination, m.system.updateParentTime(m.destination))
 	changes, ctx := errgroup.WithContext(m.system.ctx)
 	changes.SetLimit(requestConcurrency)
 	for name, estimate := range m.times {

@@ -236,7 +236,11 @@ func (s *fileSystem) setAttributes(node *inode, in *fuse.SetAttrIn) error {
 	case node.directory != nil:
 		s.beginChange(node.id)
 		defer s.endChange()
-		return s.setDirectoryTime(s.waitForPrefix(node.directory), fileTime)
+		prefix := s.waitForPrefix(node.directory)
+		if err := s.updateParentTime(prefix); err != nil {
+			return err
+		}
+		return s.setDirectoryTime(prefix, fileTime)
 	}
 	return node.file.setFileTime(fileTime)
 }

@@ -108,7 +108,7 @@ Sealing it would hide it from the voters, but cost each `stat` a read of shares 
 
 A directory exists while it has a key. `mkdir` stores an empty object under `name/` if there is none, and so does the removal of a directory's last key.
 Its time is that of the latest change below it: from a listing at first, and then from the bucket's change log. A deletion before that listing leaves no trace.
-Above 1,000 keys, the listing takes only the first keys of each subdirectory, so the time is at least that of a disk. Setting the time stores it in the marker, and overrules earlier commits.
+Above 1,000 keys, the listing takes only the first keys of each subdirectory, so the time is at least that of a disk. Setting the time stores it in the marker, and overrules earlier commits, and those in subdirectories whose time is set too.
 A listing that has to omit a key ends with an error. A rename moves each key with the library's move, and is not atomic; EXDEV made `mv` delete what it had not copied.
 
 ## Measured
