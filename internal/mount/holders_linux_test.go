@@ -5,8 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"syscall"
+	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 )
 
 // runJob runs script with the named pipe $gate. It returns once all its processes have exited, because they inherit its standard error.
@@ -164,4 +168,25 @@ func testCloseOfIdleOpenReportsFailure(f fixture) {
 	f.writeText(author, "one")
 	require.NoError(f, f.other.Delete(f.Context(), f.bucket, f.getKey("a")))
 	require.ErrorIs(f, errors.Join(author.Close(), idle.Close()), syscall.ESTALE)
+}
+
+// journal/decisions/mount.md shows that the mount cannot tell these from the opposite cases.
+func TestKnownBugMountMisjudgesStoppedProcess(t *testing.T) {
+	f := startMount(t, startCluster(t))
+	f.putText("worker", "old")
+	f.putText("command", "old")
+	f.runScript(`perl -e 'fork or do { open(my $output, ">", "worker"); syswrite($output, "complete"); kill("TERM", $$); sleep }; wait'`)
+	f.runScript(`bash -c '{ echo header; sh -c "echo fragment; kill -TERM \$\$"; } >command' || true`)
+	for name, expected := range map[string]string{"worker": "complete", "command": "old"} {
+		stored := f.getStoredText(name)
+		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, stored) })
+	}
+}
+
+func TestKnownBugAppendStoresFragmentOfAnotherJob(t *testing.T) {
+	f := startMount(t, startCluster(t))
+	f.putText("a", "")
+	f.runJob(`bash -c 'exec >>a; echo fragment; echo >"$gate"; exec sleep 600' & read -r <"$gate"; echo line >>a; kill -KILL $!; wait`)
+	stored := f.runScript("cat a")
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "line\n", stored) })
 }
