@@ -56,7 +56,9 @@ var mutations = map[string]mutationCase{
 		mutation.NewEdit("consensus/lease.go", "if !n.options.skipsCensus {", "if false {"),
 	}},
 	"map-of-one-server": {"liars", 5, `has accepted a forged map`, []overlay.Edit{
-		mutation.NewEdit("catalog/catalogclient/map.go", "return current.CatalogID", "return 0"),
+		mutation.NewEdit("catalog/catalogclient/map.go", "if err == nil && reply.Value.IsCached {",
+			`_ = c.storeMap(reply.Value.Map, catalogID, 0)
+			if err == nil && reply.Value.IsCached {`),
 	}},
 	"statement-of-one-voter": {"liars", 5, `has deleted its share`, []overlay.Edit{
 		mutation.NewEdit("catalog/catalogclient/cluster.go", "statements, err := queryBatch(ctx, c, catalog.ClassifyEndpoint,",
