@@ -14,6 +14,8 @@ type StandbyReport struct {
 	Disk topology.DiskID `cbor:",omitempty"`
 	// ClaimedSlot is set once such a spare has signed its claim.
 	ClaimedSlot *uint8 `cbor:",omitempty"`
+	// Space is nil in the reports of release 0.5.0.
+	Space *StandbySpace `cbor:",omitempty"`
 	// OverdueSlots holds the slots of the group that the machine has seen down for too long.
 	OverdueSlots []uint8 `cbor:",omitempty"`
 	// Problem says why a spare's last attempt at a takeover failed.
@@ -33,6 +35,27 @@ type StandbyDetails struct {
 	Uptime           time.Duration `cbor:",omitempty"`
 	// ErasedRound is the latest round of renewal after which the machine has erased all rejected generations.
 	ErasedRound uint64 `cbor:",omitempty"`
+}
+
+// StandbySpace describes the disk of a machine that holds no slot.
+type StandbySpace struct {
+	// IsFull and SpareBytes are MemberReport's Full and SpareBytes.
+	IsFull     bool
+	SpareBytes int64
+	// ShareCount and ShareBytes sum the shares that the machine stores.
+	ShareCount, ShareBytes int64
+}
+
+// HasRoomFor reports whether the disk can take the part of required that it lacks, and then a further share. Unknown space has room.
+func (s *StandbySpace) HasRoomFor(required PlacementTotals) bool {
+	if s == nil {
+		return true
+	}
+	missing := PlacementTotals{
+		SegmentCount: max(0, required.SegmentCount-s.ShareCount),
+		ShareBytes:   max(0, required.ShareBytes-s.ShareBytes),
+	}
+	return !s.IsFull && (s.SpareBytes == 0 || s.SpareBytes >= missing.EstimateDiskBytes())
 }
 
 // StandbyUpdate is the leader's reply to a StandbyReport.

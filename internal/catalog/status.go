@@ -21,6 +21,8 @@ type MemberReport struct {
 	Up bool
 	// Full is set while the server refuses client writes for lack of space.
 	Full bool
+	// IsYielding is set while a spare counts as down only so that another machine can get its slot, or while that is unknown.
+	IsYielding bool `cbor:",omitempty"`
 	// Slow is set while the server or its disk is far slower than the rest of its group.
 	Slow   bool            `cbor:",omitempty"`
 	DiskID topology.DiskID // 0 if unknown
@@ -103,7 +105,7 @@ type GroupUpdate struct {
 	Rebuild Rebuild `cbor:",omitempty"`
 	// ExpectedMoves lists the moves to the group that start soon, unless a lost group returns first.
 	ExpectedMoves []ExpectedMove `cbor:",omitempty"`
-	// ReturningSlots holds the slots that spares serve although their primaries run again.
+	// ReturningSlots holds the slots whose spares should yield to a standby.
 	ReturningSlots []uint8 `cbor:",omitempty"`
 	// UnansweredSlots holds the slots that have not answered the leader's own last call.
 	UnansweredSlots []uint8 `cbor:",omitempty"`

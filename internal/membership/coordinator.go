@@ -31,7 +31,9 @@ type member struct {
 func (r *member) isWorking() bool { return r.hasAnswered && r.heartbeat.DiskFailure == "" }
 
 func (r *member) getReport() catalog.MemberReport {
-	return catalog.MemberReport{Up: r.isUp, Full: r.heartbeat.Full, Slow: r.isWorking() && r.slowness.isSlow, DiskID: r.heartbeat.DiskID}
+	return catalog.MemberReport{
+		Up: r.isUp, IsYielding: r.isYielding, Full: r.heartbeat.Full, Slow: r.isWorking() && r.slowness.isSlow, DiskID: r.heartbeat.DiskID,
+	}
 }
 
 // coordinateGroup polls and reports until ctx ends or this server must leave the role.
@@ -186,6 +188,7 @@ func (m *Monitor) newGroupReport() *catalog.GroupReport {
 			previous := clusterMap.GetServer(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)})
 			report.Members[slot].Up, report.Members[slot].Full = previous.Up, previous.Full
 			spare = new(clusterMap.GetHolder(topology.ServerID{Group: m.self.Group, Slot: uint8(slot)}))
+			report.Members[slot].IsYielding = !previous.Up && spare.IsSpare()
 		}
 		if spare != nil && spare.IsSpare() {
 			report.Spares[uint8(slot)] = *spare

@@ -5,8 +5,8 @@ import "slices"
 // A member is being rebuilt while it lacks more than 1/rebuildDivisor of the group's median number of shares.
 const rebuildDivisor = 100
 
-// selectYieldingSlot returns the one of returningSlots whose spare should count as down, or -1. The catalog gives the slot back to
-// its primary once the other members hold all their shares without the spare. So they must all take shares, and none may need the
+// selectYieldingSlot returns the one of returningSlots whose spare should count as down, or -1. The catalog gives the slot to
+// a standby once the other members hold all their shares without the spare. So they must all take shares, and none may need the
 // spare for a local repair. While the group repairs, the numbers of shares tell which member that is for.
 func selectYieldingSlot(members []member, isUp []bool, returningSlots []uint8, isRepairIdle bool) int {
 	if len(returningSlots) == 0 {

@@ -5,9 +5,11 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/config"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/takeover"
 	"github.com/tinmoor/coset/internal/transport"
 )
@@ -47,6 +49,7 @@ func (s *Server) getTakeoverOptions() takeover.Options {
 	return takeover.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog,
 		FS: s.options.FS, DataDirectory: s.config.DataDirectory, Logger: s.options.Logger, BootID: s.bootID, StartTime: s.startedAt,
+		GetSpace: s.getStandbySpace,
 	}
 }
 
@@ -54,4 +57,21 @@ func (s *Server) getTakeoverOptions() takeover.Options {
 func (s *Server) isStandby() bool {
 	clusterMap, self := s.Catalog.GetCachedMap(), s.Credentials.GetSelf()
 	return clusterMap != nil && clusterMap.GetHolder(self.Server) != self.GetMachine()
+}
+
+// getStandbySpace returns nil if the space is unknown. A spare without a takeover has no store, and measures its file system.
+func (s *Server) getStandbySpace() *catalog.StandbySpace {
+	if s.Store != nil {
+		heartbeat := s.getHeartbeat()
+		usage := s.Store.GetUsage()
+		return &catalog.StandbySpace{IsFull: heartbeat.Full, SpareBytes: heartbeat.SpareBytes, ShareCount: usage.ShareCount, ShareBytes: usage.ShareBytes}
+	}
+	usage, err := s.options.FS.GetDiskUsage(s.config.DataDirectory)
+	if err != nil {
+		return nil
+	}
+	totalBytes := int64(usage.TotalBytes)
+	reservedBytes, _ := disk.ComputeReserve(int64(s.config.ReservedSpace), totalBytes, 0)
+	availableBytes := int64(usage.AvailBytes) - reservedBytes
+	return &catalog.StandbySpace{SpareBytes: s.Credentials.GetConfig().ComputeSpareBytes(availableBytes, totalBytes)}
 }

@@ -27,14 +27,20 @@ type outage struct {
 	duration time.Duration
 }
 
-// observeMap adds elapsed to the slots that are down, unless no takeover is possible or the operator has planned the outage.
-func (t *outageTracker) observeMap(config *topology.Config, clusterMap *topology.Map, id topology.GroupID, elapsed time.Duration) {
+// observeMap adds elapsed to the slots that are down, unless the operator has planned the outage, or the group has too few signers.
+// self needs none, because this machine has its share index already. It is the ID of the spare for one without a takeover.
+func (t *outageTracker) observeMap(config *topology.Config, clusterMap *topology.Map, self topology.ServerID, elapsed time.Duration) {
+	id := self.Group
 	if clusterMap == nil || clusterMap.FindGroup(id) == nil {
 		return
 	}
 	group := clusterMap.FindGroup(id)
 	downCount := len(group.Servers) - group.CountUpServers()
-	if group.State != topology.GroupActive || len(group.Servers)-downCount < config.CountTakeoverSigners() {
+	if group.State != topology.GroupActive {
+		elapsed = 0
+	}
+	ownElapsed := elapsed
+	if len(group.Servers)-downCount < config.CountTakeoverSigners() {
 		elapsed = 0
 	}
 	t.mutex.Lock()
@@ -52,6 +58,8 @@ func (t *outageTracker) observeMap(config *topology.Config, clusterMap *topology
 			*current = outage{holder: holder}
 		case current.holder != holder:
 			*current, t.pairDuration = outage{holder: holder}, 0
+		case slot == int(self.Slot):
+			current.duration += ownElapsed
 		default:
 			current.duration += elapsed
 		}

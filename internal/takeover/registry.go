@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -54,6 +55,8 @@ type Options struct {
 	FS            vfs.FS
 	DataDirectory string
 	Logger        *slog.Logger
+	// GetSpace returns nil if the space of the machine's disk is unknown.
+	GetSpace func() *catalog.StandbySpace
 }
 
 // loadFile leaves value unchanged if the file is absent or damaged. Its contents can be learned again from other machines.

@@ -80,7 +80,7 @@ func getInterval(options *Options) time.Duration {
 // trackOutages counts intervals and not the clock, so that a pause of this process makes no slot overdue.
 func trackOutages(ctx context.Context, options *Options, outages *outageTracker) {
 	for wait.Sleep(ctx, getInterval(options)) == nil {
-		outages.observeMap(options.Credentials.GetConfig(), options.Catalog.GetCachedMap(), options.Credentials.GetSelf().Server.Group, getInterval(options))
+		outages.observeMap(options.Credentials.GetConfig(), options.Catalog.GetCachedMap(), options.Credentials.GetSelf().Server, getInterval(options))
 	}
 }
 
@@ -88,6 +88,7 @@ func trackOutages(ctx context.Context, options *Options, outages *outageTracker)
 func sendReport(ctx context.Context, options *Options, outages *outageTracker, report catalog.StandbyReport) *catalog.StandbyUpdate {
 	ctx, cancel := context.WithTimeout(ctx, catalog.GroupReportTimeout)
 	defer cancel()
+	report.Space = options.GetSpace()
 	report.OverdueSlots = outages.listOverdueSlots(options.Credentials.GetConfig().Timing.GracePeriod, false)
 	report.Details.MaxCatalogFormat = topology.LatestCatalogFormat
 	report.Details.BootID = options.BootID

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
@@ -32,7 +33,7 @@ type probe struct {
 
 var (
 	signEndpoint = transport.Endpoint[signRequest, identity.Signature]{Method: transport.MembershipMethods + 0x11, Priority: transport.Interactive}
-	// probeEndpoint fails unless the server's disk works.
+	// probeEndpoint fails unless the server's disk works. It also fails on a spare without room, which another may replace.
 	probeEndpoint = transport.Endpoint[struct{}, struct{}]{Method: transport.MembershipMethods + 0x12, Priority: transport.Interactive}
 )
 
@@ -42,6 +43,9 @@ func (s *Service) handleProbe(_ context.Context, peer *identity.Peer, _ *struct{
 	}
 	if !s.options.IsDiskWorking() {
 		return nil, errcode.New(errcode.Unavailable, "the disk of %s has failed", s.self)
+	}
+	if s.machine.IsSpare() && !s.options.GetSpace().HasRoomFor(catalog.PlacementTotals{}) {
+		return nil, errcode.New(errcode.NoSpace, "the disk of %s is full", s.machine)
 	}
 	return new(struct{}), nil
 }

@@ -154,6 +154,18 @@ func (m *Map) FindSpare(id ServerID) *SpareStatus {
 	return nil
 }
 
+// CountUpPrimaries returns the number of slots of a group that are up and that no spare holds. Only those can sign a takeover.
+func (m *Map) CountUpPrimaries(id GroupID) int {
+	group := m.FindGroup(id)
+	count := group.CountUpServers()
+	for _, spare := range group.Spares {
+		if spare.IsHolder && group.Servers[spare.Slot].Up {
+			count--
+		}
+	}
+	return count
+}
+
 // GetHolder returns the machine that serves as server: a spare, or server itself for its primary. m may be nil.
 func (m *Map) GetHolder(server ServerID) ServerID {
 	if m == nil {

@@ -151,6 +151,8 @@ type ServerReport struct {
 	IsOutageUnconfirmed bool `json:"unreachable_from_here,omitempty"`
 	// IsPrimaryReturning is set while a spare serves although the server's own machine runs again.
 	IsPrimaryReturning bool `json:"primary_returning,omitempty"`
+	// PrimaryProblem says why that machine does not get its slot back yet.
+	PrimaryProblem string `json:"primary_problem,omitempty"`
 	// IsSlow is the verdict of the group's coordinator.
 	IsSlow bool `json:"slow,omitempty"`
 	// AvailableBytes is FreeBytes without the reserve, which no share may take.

@@ -37,6 +37,7 @@ func (r *Report) addSpares(config *topology.Config, status *catalog.Status) {
 		standbys[standby.Machine] = standby
 		if server := r.FindServer(standby.Machine); server != nil {
 			server.IsPrimaryReturning = true
+			server.PrimaryProblem = standby.Problem
 		}
 	}
 	for _, id := range config.ListSpares() {
@@ -137,7 +138,21 @@ func (r *Report) listSpareFindings() (findings []Finding) {
 		}
 	}
 	findings = appendFinding(findings, "a takeover waits", waiting, "start the servers that are down; the spare then continues by itself")
-	findings = appendFinding(findings, "spares serve in place of dead machines", r.listServingSpares(),
+	var replaced, waitingPrimaries []string
+	for _, spare := range r.Spares {
+		if spare.State != SpareServing {
+			continue
+		}
+		server := r.FindServer(*spare.Server)
+		if server.PrimaryProblem != "" {
+			waitingPrimaries = append(waitingPrimaries, fmt.Sprintf("%s (%s)", server.ID, server.PrimaryProblem))
+		} else if !server.IsPrimaryReturning {
+			replaced = append(replaced, fmt.Sprintf("%s as %s", spare.ID, server.ID))
+		}
+	}
+	findings = appendFinding(findings, "spares still serve in place of machines that run again", waitingPrimaries,
+		"free disk space or resume repair; each machine then gets its slot back")
+	findings = appendFinding(findings, "spares serve in place of dead machines", replaced,
 		"start each dead machine with its disk, or make its spare the server with coset cluster replace-server --address")
 	findings = appendFinding(findings, "spares are down", down, "start them, or run coset cluster revoke and add others")
 	return appendFinding(findings, "no free spare, so the next dead server waits for an operator", exhausted, "run coset cluster add-spares")
@@ -146,7 +161,7 @@ func (r *Report) listSpareFindings() (findings []Finding) {
 // findReturningPrimary returns a server whose primary is about to get its slot back, or nil. None does in a group with a full server.
 func (r *Report) findReturningPrimary() *ServerReport {
 	for server := range r.AllServers() {
-		if server.IsPrimaryReturning && !slices.ContainsFunc(r.findGroup(server.ID.Group).Servers, func(other ServerReport) bool { return other.Full }) {
+		if server.IsPrimaryReturning && server.PrimaryProblem == "" && !slices.ContainsFunc(r.findGroup(server.ID.Group).Servers, func(other ServerReport) bool { return other.Full }) {
 			return server
 		}
 	}

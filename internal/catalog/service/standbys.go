@@ -19,6 +19,11 @@ import (
 )
 
 // The leader decides which machine serves a slot, but only among those that have shown that share index in their handshake.
+// This file has the whole rule. A standby gets its slot in three cases:
+//
+//   - It stores a share that an unreadable segment needs.
+//   - The holder does not run, and the slot is overdue. A standby without room leaves the slot to one with room.
+//   - It is preferred to the holder, which yields, and the other servers of the group are complete; see isPreferredLocked.
 
 // maxTakeoverIssuerCount is the number of CAs that are trusted during a rotation.
 const maxTakeoverIssuerCount = 2
@@ -34,6 +39,10 @@ type standby struct {
 	unreadableSince *time.Duration
 	// nextTurnAt is the earliest time at which a machine that has lost its slot for an unreadable segment can get it back for another.
 	nextTurnAt time.Duration
+	// lacksRoom is set if the machine's disk cannot store the shares of a slot, and lacksShares if it has fewer than a slot has.
+	lacksRoom, lacksShares bool
+	// waitsForRepair is set once the holder has yielded for a grace period in which the other servers did not become complete.
+	waitsForRepair bool
 }
 
 // registerStandbyReports makes the leader refuse a machine that accepts no connection, which would take a slot and not serve it.
@@ -64,7 +73,7 @@ func (s *Service) handleStandbyReport(ctx context.Context, peer *identity.Peer, 
 	}
 	update := &catalog.StandbyUpdate{DeadLogCursor: groupUpdate.DeadLogCursor, HasUnreadableSegment: leader.hasUnreadableSegment(machine.Group)}
 	if !peer.IsServer() {
-		update.AssignedSlot = leader.assignSlot(summary, machine, report)
+		update.AssignedSlot = leader.assignSlot(summary, machine, report, groupUpdate)
 	} else if change := leader.planHolderChange(summary, peer, report, groupUpdate); change != nil {
 		s.options.Logger.Info("changing the machine of a server", "member", change.Server, "from", change.PreviousMachine, "to", machine)
 		if _, err := s.proposeCommand(ctx, &commands.Command{ChangeHolder: change}); err != nil {
@@ -132,12 +141,13 @@ func (c *controller) expireStandbysLocked(summary *state.Summary) {
 }
 
 // assignSlot returns the slot that a spare without a takeover should take, or nil.
-func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID, report *catalog.StandbyReport) *uint8 {
+func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID, report *catalog.StandbyReport, update *catalog.GroupUpdate) *uint8 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	record := c.recordStandbyLocked(summary, spare)
 	record.storeReport(report)
 	record.Slot, record.Problem = report.ClaimedSlot, truncateText(report.Problem)
+	record.storeSpace(report.Space, update)
 	if status := summary.Map.FindSpare(spare); status != nil {
 		record.Slot = &status.Slot // The spare has lost its takeover with its disk.
 	}
@@ -146,12 +156,11 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 		return nil
 	}
 	for _, slot := range report.OverdueSlots {
-		isTaken := false
-		for machine, other := range c.standbys {
-			isTaken = isTaken || machine != spare && machine.Group == spare.Group && other.Slot != nil && *other.Slot == slot
+		server := topology.ServerID{Group: spare.Group, Slot: slot}
+		if summary.Map.GetServer(server).Up || !record.canServe(summary, server) {
+			continue
 		}
-		isDown := !summary.Map.GetServer(topology.ServerID{Group: spare.Group, Slot: slot}).Up
-		if isDown && (record.Slot == nil && !isTaken || record.Slot != nil && *record.Slot == slot) {
+		if record.Slot != nil || c.needsFreeSpareLocked(summary, server, record) {
 			record.Slot = &slot
 			return &slot
 		}
@@ -159,9 +168,108 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 	return nil
 }
 
-// planHolderChange returns the change that gives peer its slot, or nil. Any machine gets a slot that is overdue. A primary also gets
-// it once the coordinator has excluded the spare, and no segment needs the spare's share. A machine with a share that an unreadable
-// segment needs replaces a running holder, because reads and repair reach only holders.
+// storeSpace compares the machine's disk with the shares that a server of its group must store.
+func (s *standby) storeSpace(space *catalog.StandbySpace, update *catalog.GroupUpdate) {
+	var required catalog.PlacementTotals
+	for _, totals := range update.Placements {
+		required.SegmentCount += totals.SegmentCount
+		required.ShareBytes += totals.ShareBytes
+	}
+	s.lacksRoom = !space.HasRoomFor(required)
+	s.lacksShares = space != nil && space.ShareCount < required.SegmentCount
+}
+
+// canServe reports whether the machine is bound to server, or is a free spare whose takeover enough primaries can sign.
+func (s *standby) canServe(summary *state.Summary, server topology.ServerID) bool {
+	if s.Machine.Group != server.Group {
+		return false
+	}
+	if s.Slot != nil {
+		return *s.Slot == server.Slot
+	}
+	return summary.Map.CountUpPrimaries(server.Group) >= summary.Config.CountTakeoverSigners()
+}
+
+// needsFreeSpareLocked reports whether server, which is overdue, is worth the permanent claim of a free spare.
+func (c *controller) needsFreeSpareLocked(summary *state.Summary, server topology.ServerID, spare *standby) bool {
+	for _, other := range c.standbys {
+		if other.Slot != nil && other.canServe(summary, server) && (!other.lacksRoom || spare.lacksRoom) {
+			return false
+		}
+	}
+	if c.mayHolderRunLocked(server) {
+		return c.isPreferredLocked(summary, server, spare)
+	}
+	return !c.hasBetterStandbyLocked(summary, server, spare)
+}
+
+// hasBetterStandbyLocked reports whether candidate lacks room for the shares of server, and another machine has it.
+func (c *controller) hasBetterStandbyLocked(summary *state.Summary, server topology.ServerID, candidate *standby) bool {
+	for machine, other := range c.standbys {
+		if candidate.lacksRoom && !other.lacksRoom && machine != summary.Map.GetHolder(server) && other.canServe(summary, server) {
+			return true
+		}
+	}
+	return false
+}
+
+// isPreferredLocked reports whether the holder of server should yield to candidate. A spare yields to its primary, and to another
+// spare if its own disk is full. A primary never yields.
+func (c *controller) isPreferredLocked(summary *state.Summary, server topology.ServerID, candidate *standby) bool {
+	holder := summary.Map.GetHolder(server)
+	if !holder.IsSpare() || holder == candidate.Machine || !candidate.canServe(summary, server) || candidate.explainWait(summary.Map) != "" {
+		return false
+	}
+	return !candidate.Machine.IsSpare() || c.isHolderFullLocked(server)
+}
+
+// explainWait returns the reason for which no holder yields to the machine, or "".
+func (s *standby) explainWait(clusterMap *topology.Map) string {
+	switch {
+	case s.lacksRoom:
+		return "its disk has no room for the shares of its slot"
+	case s.lacksShares && clusterMap.Repair.Paused:
+		return "it lacks shares, and repair is paused"
+	case s.waitsForRepair:
+		return "other servers of its group lack shares, which the spare helps to repair"
+	default:
+		return ""
+	}
+}
+
+// getFreshReportLocked returns nil unless the coordinator of group has just reported.
+func (c *controller) getFreshReportLocked(group topology.GroupID) *receivedReport {
+	report := c.reports[group]
+	if report == nil || c.now-report.receivedAt > maxReportAge {
+		return nil
+	}
+	return report
+}
+
+// isHolderFullLocked includes a nearly full disk, because Full lasts only for some seconds after a refused share.
+func (c *controller) isHolderFullLocked(server topology.ServerID) bool {
+	report := c.reports[server.Group]
+	return report != nil && (report.Members[server.Slot].Full || report.Members[server.Slot].SpareBytes < 0)
+}
+
+// mayHolderRunLocked tells a holder that yields from a dead one. The map shows both as down.
+func (c *controller) mayHolderRunLocked(server topology.ServerID) bool {
+	report := c.reports[server.Group]
+	if report == nil {
+		return c.now <= catalog.GroupReportTimeout
+	}
+	member := report.Members[server.Slot]
+	return c.now-report.receivedAt <= catalog.GroupReportTimeout && (member.Up || member.IsYielding)
+}
+
+// isRepairIdleLocked reports whether the servers of group that are up have all their shares.
+func (c *controller) isRepairIdleLocked(group topology.GroupID) bool {
+	report := c.getFreshReportLocked(group)
+	return report != nil && report.Repair.IsSurveyComplete && report.Repair.DegradedSegmentCount == 0
+}
+
+// planHolderChange returns the change that gives peer its slot, or nil. A machine with a share that an unreadable segment needs
+// replaces a running holder, because reads and repair reach only holders.
 func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Peer, report *catalog.StandbyReport,
 	update *catalog.GroupUpdate,
 ) *commands.HolderChange {
@@ -173,6 +281,13 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	record := c.recordStandbyLocked(summary, machine)
 	record.storeReport(report)
 	record.Slot, record.Problem = &server.Slot, ""
+	record.storeSpace(report.Space, update)
+	if summary.Map.GetServer(server).Up && (c.isRepairIdleLocked(server.Group) || c.isHolderFullLocked(server)) {
+		record.waitsForRepair = false
+	}
+	if !machine.IsSpare() {
+		record.Problem = record.explainWait(summary.Map)
+	}
 	change := &commands.HolderChange{Server: server, PreviousMachine: holder, Machine: machine, Disk: report.Disk}
 	if holder == machine || !c.hasUnreadableSegmentLocked(server.Group) {
 		record.unreadableSince = nil
@@ -201,15 +316,26 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 			record.sequences[id] = totals.LastSequence
 		}
 	}
+	isOverdue := slices.Contains(report.OverdueSlots, server.Slot)
 	// The signers of a new takeover have found the slot overdue.
-	isOverdue := slices.Contains(report.OverdueSlots, server.Slot) || machine.IsSpare() && summary.Map.FindSpare(machine) == nil
-	if !isOverdue && (machine.IsSpare() || !c.isCompleteWithoutLocked(summary.Map, server, record.sequences)) {
+	isNewTakeover := machine.IsSpare() && summary.Map.FindSpare(machine) == nil
+	mayHolderRun := c.mayHolderRunLocked(server)
+	if (isOverdue || isNewTakeover) && !mayHolderRun && !c.hasBetterStandbyLocked(summary, server, record) {
+		return change
+	}
+	if !c.isPreferredLocked(summary, server, record) {
 		return nil
 	}
-	if !isOverdue {
-		c.recordStandbyLocked(summary, holder).Slot = &server.Slot // The spare reports only once it has the new map.
-		change.MapVersion = record.mapVersion
+	if !c.isCompleteWithoutLocked(summary.Map, server, record.sequences) {
+		record.waitsForRepair = isOverdue
+		return nil
 	}
+	if mayHolderRun {
+		previous := c.recordStandbyLocked(summary, holder) // The spare reports only once it has the new map.
+		previous.Slot = &server.Slot
+		previous.lacksRoom = c.isHolderFullLocked(server)
+	}
+	change.MapVersion = record.mapVersion
 	return change
 }
 
@@ -229,14 +355,14 @@ func (c *controller) hasUnreadableSegment(group topology.GroupID) bool {
 
 // hasUnreadableSegmentLocked reports whether a segment that lacks a share in group has a rank below its dimension.
 func (c *controller) hasUnreadableSegmentLocked(group topology.GroupID) bool {
-	report := c.reports[group]
-	return report != nil && c.now-report.receivedAt <= maxReportAge && report.Repair.DegradedSegmentCount > 0 && report.Repair.MinimumMargin < 0
+	report := c.getFreshReportLocked(group)
+	return report != nil && report.Repair.DegradedSegmentCount > 0 && report.Repair.MinimumMargin < 0
 }
 
 // isCompleteWithoutLocked reports whether the other servers of server's group are up, and hold all their shares up to sequences.
 func (c *controller) isCompleteWithoutLocked(clusterMap *topology.Map, server topology.ServerID, sequences map[topology.PlacementID]uint64) bool {
-	report := c.reports[server.Group]
-	if report == nil || c.now-report.receivedAt > maxReportAge || len(report.Repair.Generations) != len(report.Members) {
+	report := c.getFreshReportLocked(server.Group)
+	if report == nil || len(report.Repair.Generations) != len(report.Members) {
 		return false
 	}
 	for slot, member := range report.Members {
@@ -266,12 +392,18 @@ func (c *controller) listStandbys(summary *state.Summary) (statuses []catalog.St
 
 // listReturningSlots returns the GroupUpdate.ReturningSlots of group. No spare is excluded while a segment is unreadable.
 func (c *controller) listReturningSlots(summary *state.Summary, group topology.GroupID) (slots []uint8) {
-	if c.hasUnreadableSegment(group) || len(summary.Map.FindGroup(group).Spares) == 0 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hasUnreadableSegmentLocked(group) {
 		return nil
 	}
-	for _, status := range c.listStandbys(summary) {
-		if status.Machine.Group == group && !status.Machine.IsSpare() {
-			slots = append(slots, status.Machine.Slot)
+	c.expireStandbysLocked(summary)
+	for _, spare := range summary.Map.FindGroup(group).Spares {
+		for _, candidate := range c.standbys {
+			if spare.IsHolder && c.isPreferredLocked(summary, topology.ServerID{Group: group, Slot: spare.Slot}, candidate) {
+				slots = append(slots, spare.Slot)
+				break
+			}
 		}
 	}
 	return slots

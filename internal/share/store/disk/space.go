@@ -83,9 +83,10 @@ func (m *Monitor) SetVoterBytes(byteCount int64) {
 	m.space.voterBytes = byteCount
 }
 
-func (m *Monitor) computeReserve(totalBytes, voterBytes int64) (reservedBytes, reclamationBytes int64) {
-	if m.options.ReservedSpace != 0 {
-		return m.options.ReservedSpace, m.options.ReservedSpace / 2
+// ComputeReserve returns the ReservedBytes and ReclamationBytes of a disk. reservedSpace is the configured reserve, or 0 for the default.
+func ComputeReserve(reservedSpace, totalBytes, voterBytes int64) (reservedBytes, reclamationBytes int64) {
+	if reservedSpace != 0 {
+		return reservedSpace, reservedSpace / 2
 	}
 	baseBytes := min(totalBytes/defaultReserveDivisor, maxDefaultReserve)
 	withVoterBytes := baseBytes/2 + voterGrowthFactor*min(voterBytes, totalBytes)
@@ -106,7 +107,7 @@ func (m *Monitor) MeasureSpace() {
 	if err == nil && number > l.measurementNumber {
 		l.measurementNumber, l.measuredBytes = number, releasedBytes
 		l.FreeBytes, l.TotalBytes = int64(usage.AvailBytes), int64(usage.TotalBytes)
-		l.ReservedBytes, l.ReclamationBytes = m.computeReserve(l.TotalBytes, l.voterBytes)
+		l.ReservedBytes, l.ReclamationBytes = ComputeReserve(m.options.ReservedSpace, l.TotalBytes, l.voterBytes)
 	}
 	threshold := l.ReservedBytes
 	if wasFull {
