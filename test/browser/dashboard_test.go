@@ -55,7 +55,11 @@ func startDashboard(t *testing.T, fragment string) *fixture {
 // startFailingDashboard is startDashboard whose reports fail with err until the test sets one.
 func startFailingDashboard(t *testing.T, fragment string, err error) *fixture {
 	t.Parallel()
-	f, credentials := new(fixture), identitytest.NewCluster(t, identitytest.NewConfig(10)).NewAdministratorCredentials()
+	f := new(fixture)
+	identities := identitytest.NewCluster(t, identitytest.NewConfig(10))
+	identities.AddSpare(topology.NewSpareID(3, 0), "10.0.3.100:7400")
+	identities.AddSpare(topology.NewSpareID(3, 1), "10.0.3.101:7400")
+	credentials := identities.NewAdministratorCredentials()
 	f.change.Store(new(func(context.Context, *health.Report) error { return err }))
 	handler, startErr := dashboard.Start(t.Context(), dashboard.Options{
 		Token: token, Credentials: credentials,
@@ -250,4 +254,37 @@ func TestDashboardStartsWithoutTheClusterAndRepeatsTheSearch(t *testing.T) {
 	f.setReport(func(*health.Report) {})
 	f.waitForText("details", "Serverg03s00")
 	require.Empty(t, f.getText("search-result"))
+}
+
+func TestSparesStandbysAndRenewalAreShown(t *testing.T) {
+	f := startDashboard(t, tokenFragment)
+	serving := health.SpareReport{ID: topology.NewSpareID(3, 0), State: health.SpareServing, Server: &topology.ServerID{Group: 3, Slot: 7}}
+	standby := health.SpareReport{ID: topology.NewSpareID(3, 1), State: health.SpareStandby, Server: &topology.ServerID{Group: 3, Slot: 8}}
+	f.setReport(func(report *health.Report) {
+		report.Spares = []health.SpareReport{serving, standby}
+		report.Renewal = health.RenewalReport{IsRunning: true, DueSegmentCount: 12}
+		server := report.FindServer(*serving.Server)
+		server.Spare = &serving.ID
+		server.IsPrimaryReturning = true
+		server.PrimaryProblem = "its disk has no room"
+	})
+	f.waitForText("figures", "0 of 2 spares free, 1 serving, 1 standby")
+	require.Contains(t, f.getText("figures"), "renewal: 12 segments left")
+	require.Equal(t, "g03s07: served by spare g03x00", f.evaluate(`document.querySelector("#zones .server.replaced").ariaLabel`))
+	require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground(`[data-server="g03s07"]`))
+	for _, search := range []struct{ query, expected string }{
+		{"g03x01", "Spareg03x01Statestandby for g03s08"},
+		{"g03x00", "standby: its disk has no room"},
+		{"10.0.3.101", "Spareg03x01"},
+		{"g03s07..invalid", "Served by spareg03x00"},
+	} {
+		f.evaluate(`document.getElementById("search").value = ""`)
+		f.runSteps(chromedp.SendKeys("#search", search.query))
+		f.waitForText("details", search.expected)
+	}
+
+	f.change.Store(new(func(context.Context, *health.Report) error { return errors.New("none of the 150 servers answers") }))
+	f.waitForText("state", "Out of date")
+	require.NotRegexp(t, "0 of 2|serving|renewal", f.getText("figures"))
+	require.Equal(t, "g03x01: unknown", f.evaluate(`document.querySelector('[data-server="g03x01"]').ariaLabel`))
 }

@@ -47,10 +47,12 @@ type state struct {
 
 // serverHistory is what the page shows about a server beyond the newest report, which has no version for one that is down.
 type serverHistory struct {
-	Address     string    `json:"address"`
-	Version     string    `json:"version,omitempty"`
-	LastError   string    `json:"last_error,omitempty"`
-	LastErrorAt time.Time `json:"last_error_at,omitzero"`
+	// Address is that of the machine that answers, which may be a spare. PrimaryAddress is that of the server's own.
+	Address        string    `json:"address"`
+	PrimaryAddress string    `json:"primary_address"`
+	Version        string    `json:"version,omitempty"`
+	LastError      string    `json:"last_error,omitempty"`
+	LastErrorAt    time.Time `json:"last_error_at,omitzero"`
 	// Warnings are the server's problems in the newest report.
 	Warnings []string `json:"warnings,omitempty"`
 
@@ -136,6 +138,7 @@ func (d *dashboard) updateState(ctx context.Context) error {
 	for server := range report.AllServers() {
 		history := previous.Servers[server.ID]
 		history.Address, _ = d.Credentials.GetConfig().GetMachineAddress(*cmp.Or(server.Spare, &server.ID))
+		history.PrimaryAddress, _ = d.Credentials.GetConfig().GetMachineAddress(server.ID)
 		history.Version = cmp.Or(server.Version, history.Version)
 		if server.Error != "" {
 			history.LastError, history.LastErrorAt = server.Error, now
@@ -147,6 +150,10 @@ func (d *dashboard) updateState(ctx context.Context) error {
 		}
 		history.Warnings = report.ListServerProblems(server, now)
 		d.state.Servers[server.ID] = history
+	}
+	for _, spare := range report.Spares {
+		address, _ := d.Credentials.GetConfig().GetMachineAddress(spare.ID)
+		d.state.Servers[spare.ID] = serverHistory{Address: address}
 	}
 	d.fetchedAt = now
 	return nil

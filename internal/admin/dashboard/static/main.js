@@ -28,6 +28,20 @@ function describeRepair({ repair, degraded_segment_count: degradedCount }) {
   return degradedCount > 0 ? "waiting" : "idle";
 }
 
+function describeRenewal({ renewal }) {
+  if (!renewal.running) return "";
+  return `; renewal: ${renewal.stalled ? "stalled, " : ""}${formatQuantity(renewal.due_segment_count, "segment")} left`;
+}
+
+// describeSpares gives no count of free spares while the state of one is unknown.
+function describeSpares({ spares }, isStale) {
+  if (!spares) return "";
+  const countSpares = (state) => spares.filter((spare) => spare.state === state).length;
+  if (isStale || countSpares("unknown") > 0) return ", with an unknown number of free spares";
+  const others = ["serving", "standby", "down"].filter((state) => countSpares(state) > 0).map((state) => `, ${countSpares(state)} ${state}`);
+  return `, with ${countSpares("free")} of ${formatQuantity(spares.length, "spare")} free${others.join("")}`;
+}
+
 function describeMargin(report) {
   if (report.margin_unknown) return "unknown";
   return report.survivable_losses < 0 ? "unreadable" : formatQuantity(report.survivable_losses, "server");
@@ -39,11 +53,11 @@ function showFigures(report, isStale) {
   const unknownCount = report.groups.flatMap((group) => group.servers).filter((server) => server.unreachable_from_here).length;
   const fromAllServers = (value) => (isStale || unknownCount > 0 ? "unknown" : value);
   const upCount = `${unknownCount > 0 ? "at least " : ""}${report.servers_up} of ${report.servers_total}`;
-  const spares = report.spares ? `, with ${report.spares.filter((spare) => spare.state === "free").length} of ${formatQuantity(report.spares.length, "spare")} free` : "";
+  const spares = describeSpares(report, isStale);
   const figures = [
     ["Safety margin", fromCatalog(describeMargin(report)), "further losses that every file survives"],
     ["Servers up", fromServers(upCount), unknownCount > 0 ? `${unknownCount} unknown` : `in ${formatQuantity(report.groups.length, "group")}${spares}`],
-    ["Degraded segments", fromCatalog(fromAllServers(formatCount(report.degraded_segment_count))), `repair: ${fromCatalog(describeRepair(report))}`],
+    ["Degraded segments", fromCatalog(fromAllServers(formatCount(report.degraded_segment_count))), `repair: ${fromCatalog(describeRepair(report) + describeRenewal(report))}`],
     ["Files", fromCatalog(formatCount(report.object_count)), fromCatalog(formatBytes(report.logical_bytes))],
     ["Stored", fromAllServers(formatBytes(report.stored_bytes)), fromAllServers(`${formatBytes(report.free_bytes)} free of ${formatBytes(report.total_bytes)}`)],
   ];
@@ -124,7 +138,7 @@ function selectServer(id, searchMessage = "") {
 function runSearch() {
   const text = document.getElementById("search").value;
   const id = latest?.report ? findServer(latest, text) : undefined;
-  const failure = latest?.report ? "No server or group has this name or address." : "Waiting for the first report.";
+  const failure = latest?.report ? "No server, spare or group has this name or address." : "Waiting for the first report.";
   selectServer(id, id || !text.trim() ? "" : failure);
   document.querySelector(`[data-server="${id}"]`)?.scrollIntoView({ block: "nearest" });
 }
