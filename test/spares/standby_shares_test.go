@@ -85,7 +85,7 @@ func (f *fixture) countUnreadableKeys() (keyCount int) {
 	return keyCount
 }
 
-func TestFileThatNeedsTwoStandbysIsReadableWithinAQuarterOfTheGracePeriod(t *testing.T) {
+func TestFileThatNeedsTwoStandbysIsReadableWithinASixthOfTheGracePeriod(t *testing.T) {
 	const longGracePeriod = 2 * time.Minute
 	skipIfShort(t)
 	runFixtureWithGracePeriod(t, 5, longGracePeriod, func(f *fixture) {
@@ -97,7 +97,7 @@ func TestFileThatNeedsTwoStandbysIsReadableWithinAQuarterOfTheGracePeriod(t *tes
 		f.wipeGroupAndServers("g03s07", "g03s08", "g03s09")
 		require.Equal(f.t, len(f.objects), f.countUnreadableKeys())
 		f.Launch("g03s01", "g03s02")
-		f.WaitUntil(longGracePeriod/4, "every key is readable", func() bool { return f.countUnreadableKeys() == 0 })
+		f.WaitUntil(longGracePeriod/6, "every key is readable", func() bool { return f.countUnreadableKeys() == 0 })
 		clienttest.RequireObjects(f.t, clienttest.Open(f.t, f.Cluster, coset.Options{}), f.objects)
 	})
 }

@@ -151,6 +151,9 @@ func (c *controller) assignSlot(summary *state.Summary, spare topology.ServerID,
 	if status := summary.Map.FindSpare(spare); status != nil {
 		record.Slot = &status.Slot // The spare has lost its takeover with its disk.
 	}
+	if record.Slot == nil && record.Problem == "" {
+		record.Problem = explainMissingSigners(summary, spare.Group)
+	}
 	// In a new term, the other standbys need the time to report.
 	if record.Slot == nil && c.now < 2*catalog.GetStandbyInterval(&summary.Config.Timing) {
 		return nil
@@ -188,6 +191,17 @@ func (s *standby) canServe(summary *state.Summary, server topology.ServerID) boo
 		return *s.Slot == server.Slot
 	}
 	return summary.Map.CountUpPrimaries(server.Group) >= summary.Config.CountTakeoverSigners()
+}
+
+// explainMissingSigners returns "" unless a slot of an active group is down, and too few primaries can sign a takeover.
+func explainMissingSigners(summary *state.Summary, id topology.GroupID) string {
+	group := summary.Map.FindGroup(id)
+	signerCount := summary.Map.CountUpPrimaries(id)
+	requiredCount := summary.Config.CountTakeoverSigners()
+	if group.State != topology.GroupActive || group.CountUpServers() == len(group.Servers) || signerCount >= requiredCount {
+		return ""
+	}
+	return fmt.Sprintf("%d servers of %s that are not spares are up, and a takeover needs %d", signerCount, id, requiredCount)
 }
 
 // needsFreeSpareLocked reports whether server, which is overdue, is worth the permanent claim of a free spare.
