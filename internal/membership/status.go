@@ -72,6 +72,8 @@ type Status struct {
 	MapVersion uint64 `json:"-" cbor:"MapVersion"`
 	// Voters are those of that map.
 	Voters []topology.ServerID `json:"-" cbor:"Voters"`
+	// SpareHolders holds the spares that serve in the server's group under that map. Release 0.5.0 sends none.
+	SpareHolders []topology.SpareStatus `json:"-" cbor:"SpareHolders,omitempty"`
 	// ReadLatency counts the share reads since the server started.
 	ReadLatency latency.Counts `json:"-" cbor:"ReadLatency"`
 }

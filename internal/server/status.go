@@ -67,6 +67,11 @@ func (s *Server) getStatus() *membership.Status {
 	status.SlowVoters, status.UnresponsiveVoters = s.CatalogService.ListImpairedVoters()
 	if clusterMap := s.Catalog.GetCachedMap(); clusterMap != nil {
 		status.MapVersion, status.Voters = clusterMap.Version, clusterMap.Voters
+		for server, spare := range clusterMap.CollectSpareHolders() {
+			if server.Group == status.Certificate.Server.Group {
+				status.SpareHolders = append(status.SpareHolders, topology.SpareStatus{ID: spare, Slot: server.Slot, IsHolder: true})
+			}
+		}
 	}
 	return status
 }

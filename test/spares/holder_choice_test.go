@@ -116,6 +116,6 @@ func TestSpareIsNotAssignedASlotThatTooFewPrimariesCanSign(t *testing.T) {
 		f.Kill("g03s08", "g03s09")
 		time.Sleep(2 * shortGracePeriod)
 		require.Equal(f.t, 9, f.countSpares(health.SpareFree))
-		require.Contains(f.t, f.formatFindings(), "12 servers of g03 that are not spares are up, and a takeover needs 13")
+		require.Contains(f.t, f.formatFindings(), "12 servers of g03 are up, and a takeover needs 13")
 	})
 }

@@ -104,6 +104,9 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	if err := checkLimitedRevocations(current, next); err != nil {
 		return err
 	}
+	if err := state.checkServingSpares(current, next); err != nil {
+		return err
+	}
 	if self := o.Session.Credentials.GetSelf(); self.IsRevoked(next) || !isIssuerTrusted(self, next) {
 		return errcode.New(errcode.Precondition, "configuration %d invalidates the certificate of %s, which runs this command; use a renewed or another administrator's certificate", next.Serial, self.GetSubject())
 	}
@@ -125,6 +128,23 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 	}
 	if err := o.CheckStop(ctx, revoked, 0); err != nil {
 		return fmt.Errorf("configuration %d revokes running servers (--force applies it anyway): %w", next.Serial, err)
+	}
+	return nil
+}
+
+// checkServingSpares refuses a configuration that replaces a server, and removes a spare that serves another slot of its group.
+// replace-server revokes the spare at the address that it gets, and the correction of a wrong address keeps that revocation.
+func (s *clusterState) checkServingSpares(current, next *topology.Config) error {
+	isReplaced := func(server topology.ServerID) bool { return next.GetRevokedSerial(server) > current.GetRevokedSerial(server) }
+	for server, spare := range s.Map.CollectSpareHolders() {
+		if s.servers[server] == nil || next.FindSpare(spare) != nil || isReplaced(server) {
+			continue
+		}
+		if slices.ContainsFunc(current.ListGroupServers(server.Group), isReplaced) {
+			address, _ := current.GetMachineAddress(spare)
+			return errcode.New(errcode.Precondition, "configuration %d revokes spare %s, which serves as %s. To keep its shares in use, make its machine that server with "+
+				"'coset cluster replace-server %s --address %s', and apply the result; --force stops the spare", next.Serial, spare, server, server, address)
+		}
 	}
 	return nil
 }

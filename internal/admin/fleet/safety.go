@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/catalog"
@@ -70,6 +71,19 @@ func (o *Operator) CheckStop(ctx context.Context, servers []topology.ServerID, m
 		o.printLine("%s", verdict)
 	}
 	return err
+}
+
+// CheckTargetStop is CheckStop for the targets of ResolveTargets. No read or write uses a spare that holds no slot.
+func (o *Operator) CheckTargetStop(ctx context.Context, targets []string, margin int) error {
+	servers, err := o.resolveSlots(ctx, targets)
+	if err != nil {
+		return err
+	}
+	if len(servers) == 0 {
+		o.printLine("Safe to stop %s: no slot is served there.", strings.Join(targets, ", "))
+		return nil
+	}
+	return o.CheckStop(ctx, servers, margin)
 }
 
 func (o *Operator) describeSafeStop(ctx context.Context, state *clusterState, servers []topology.ServerID, margin int) (string, error) {

@@ -91,13 +91,35 @@ func collectAnswers(inspections []membership.Inspection) detailsByServer {
 }
 
 // ResolveTargets returns the servers that targets name in the cluster's current configuration.
+// A spare stands for the server whose slot it holds. One that holds none adds no server.
 func (o *Operator) ResolveTargets(ctx context.Context, targets []string) ([]topology.ServerID, error) {
+	servers, err := o.resolveSlots(ctx, targets)
+	if err == nil && len(servers) == 0 {
+		return nil, errcode.New(errcode.Invalid, "the spares %v hold no slot, and this command applies to servers", targets)
+	}
+	return servers, err
+}
+
+// resolveSlots is ResolveTargets whose result may be empty.
+func (o *Operator) resolveSlots(ctx context.Context, targets []string) ([]topology.ServerID, error) {
 	state, err := o.fetchState(ctx)
 	if err != nil {
 		return nil, err
 	}
-	servers, _, err := state.config.ResolveTargets(targets)
-	return servers, err
+	machines, _, err := state.config.ResolveMachineTargets(targets)
+	if err != nil {
+		return nil, err
+	}
+	var servers []topology.ServerID
+	for _, machine := range machines {
+		if !machine.IsSpare() {
+			servers = append(servers, machine)
+		} else if spare := state.Map.FindSpare(machine); spare != nil && spare.IsHolder {
+			servers = append(servers, topology.ServerID{Group: machine.Group, Slot: spare.Slot})
+		}
+	}
+	slices.SortFunc(servers, topology.ServerID.Compare)
+	return slices.Compact(servers), nil
 }
 
 // commitChange calls change with the request timeout, unless this is a dry run.

@@ -51,6 +51,9 @@ func fetchReport(ctx context.Context, cluster *session.Session, options fetchOpt
 	if options.mayRetry && catalogErr == nil {
 		membership.RetryInspections(ctx, cluster.Transport, status.Map, inspections)
 	}
+	if catalogErr != nil {
+		inspectServingSpares(ctx, cluster, inspections)
+	}
 	report := newReport(config, inspections)
 	switch {
 	case catalogErr == nil:
@@ -66,6 +69,7 @@ func fetchReport(ctx context.Context, cluster *session.Session, options fetchOpt
 		report.Healthy = report.Healthy && !report.IsMarginUnknown && len(report.BlockedBuckets) == 0
 	case report.answerCount > 0:
 		report.CatalogError, report.IsMarginUnknown = catalogErr.Error(), true
+		report.addSparesWithoutCatalog(config)
 		report.IsCallerCutOff = report.isCallerCutOff()
 		report.markUnconfirmedOutages(func(topology.ServerID) bool { return report.IsCallerCutOff })
 	default:

@@ -1,18 +1,21 @@
 package health
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/client/session"
+	"github.com/tinmoor/coset/internal/membership"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
 // SpareState says what a spare does.
 type SpareState string
 
-// The states of a spare. One that stands by can serve only its Server. The state is unknown for some seconds after an election.
+// The states of a spare. One that stands by can serve only its Server. The state is unknown for some seconds after an election, and without a catalog.
 const (
 	SpareFree    SpareState = "free"
 	SpareServing SpareState = "serving"
@@ -59,22 +62,59 @@ func (r *Report) addSpares(config *topology.Config, status *catalog.Status) {
 		case !isHolder && status.TermDuration < catalog.GetStandbyTimeout(&config.Timing):
 			spare.State = SpareUnknown
 		}
-		if spare.Problem == "" {
-			spare.Problem = explainMissingSigners(config, status.Map, &spare)
-		}
 		r.Spares = append(r.Spares, spare)
 	}
 }
 
-// explainMissingSigners returns "" unless spare could serve a slot that is down, and its group has too few servers for that.
-// No slot becomes overdue then, so the spare attempts nothing and reports no problem.
-func explainMissingSigners(config *topology.Config, clusterMap *topology.Map, spare *SpareReport) string {
-	group := clusterMap.FindGroup(spare.ID.Group)
-	isNeeded := spare.State == SpareFree || spare.State == SpareStandby && !clusterMap.GetServer(*spare.Server).Up
-	if !isNeeded || group == nil || group.State != topology.GroupActive || group.CountUpServers() >= config.CountTakeoverSigners() {
-		return ""
+// inspectServingSpares replaces the inspections of the slots that spares hold, for a caller that has no map. Each group's newest map
+// names its holders. A slot keeps its inspection if the spare does not answer.
+func inspectServingSpares(ctx context.Context, cluster *session.Session, inspections []membership.Inspection) {
+	newest := map[topology.GroupID]*membership.Status{}
+	for _, inspection := range inspections {
+		group := inspection.Server.Group
+		if inspection.Err == nil && (newest[group] == nil || inspection.Status.MapVersion > newest[group].MapVersion) {
+			newest[group] = inspection.Status
+		}
 	}
-	return fmt.Sprintf("%d servers of %s are up, and a takeover needs %d", group.CountUpServers(), group.ID, config.CountTakeoverSigners())
+	holders := map[topology.ServerID]topology.ServerID{}
+	for group, status := range newest {
+		for _, spare := range status.SpareHolders {
+			holders[topology.ServerID{Group: group, Slot: spare.Slot}] = spare.ID
+		}
+	}
+	var servers []topology.ServerID
+	var indexes []int
+	for index, inspection := range inspections {
+		if _, isHeld := holders[inspection.Server]; isHeld {
+			servers = append(servers, inspection.Server)
+			indexes = append(indexes, index)
+		}
+	}
+	if len(servers) == 0 {
+		return
+	}
+	client := cluster.Transport.NewPrimaryClient()
+	defer client.Close()
+	client.SetHolders(holders)
+	for position, inspection := range membership.InspectServers(ctx, client, servers, inspectionTimeout) {
+		if inspection.Err == nil {
+			inspections[indexes[position]] = inspection
+		}
+	}
+}
+
+// addSparesWithoutCatalog knows only the spares that have answered for a slot. The others report to the catalog's leader.
+func (r *Report) addSparesWithoutCatalog(config *topology.Config) {
+	for _, id := range config.ListSpares() {
+		spare := SpareReport{ID: id, State: SpareUnknown}
+		for _, server := range r.findGroup(id.Group).Servers {
+			if server.Up && server.Spare != nil && *server.Spare == id {
+				spare.State = SpareServing
+				spare.Server = &server.ID
+			}
+		}
+		r.Spares = append(r.Spares, spare)
+	}
 }
 
 // StandbyAdvice applies to unreadable files while a machine that has served a slot is a standby.
@@ -102,6 +142,9 @@ func (r *Report) DescribeSpares() string {
 		counts[spare.State]++
 	}
 	description := fmt.Sprintf("%d of %d free", counts[SpareFree], len(r.Spares))
+	if r.CatalogError != "" {
+		description = fmt.Sprintf("%d in all", len(r.Spares))
+	}
 	for _, state := range []SpareState{SpareServing, SpareStandby, SpareDown, SpareUnknown} {
 		if counts[state] > 0 {
 			description += fmt.Sprintf(", %d %s", counts[state], state)

@@ -201,7 +201,7 @@ func explainMissingSigners(summary *state.Summary, id topology.GroupID) string {
 	if group.State != topology.GroupActive || group.CountUpServers() == len(group.Servers) || signerCount >= requiredCount {
 		return ""
 	}
-	return fmt.Sprintf("%d servers of %s that are not spares are up, and a takeover needs %d", signerCount, id, requiredCount)
+	return fmt.Sprintf("%d servers of %s are up, and a takeover needs %d; spares do not count", signerCount, id, requiredCount)
 }
 
 // needsFreeSpareLocked reports whether server, which is overdue, is worth the permanent claim of a free spare.

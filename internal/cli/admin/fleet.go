@@ -69,9 +69,9 @@ func newApplyConfigCommand(flags *base.Flags) *cobra.Command {
 
 func newCanStopCommand(flags *base.Flags) *cobra.Command {
 	var margin uint8
-	return registerMarginFlag(newTargetCommand(flags, "can-stop", "Exit with 0 if it is safe to stop servers, groups or zones now, and with 4 if not",
-		func(ctx context.Context, operator *fleet.Operator, servers []topology.ServerID) error {
-			return operator.CheckStop(ctx, servers, int(margin))
+	return registerMarginFlag(newOperatorCommand(flags, "can-stop TARGET...", "Exit with 0 if it is safe to stop servers, spares, groups or zones now, and with 4 if not",
+		cobra.MinimumNArgs(1), func(ctx context.Context, operator *fleet.Operator, targets []string) error {
+			return operator.CheckTargetStop(ctx, targets, int(margin))
 		}), &margin)
 }
 
