@@ -43,7 +43,7 @@ returns all that it has. A round needs **66 of 75, or 132 of 150**, within 10 s 
 
 The map names the holder, and the transport dials it. A machine that holds no slot keeps running, follows the deletions, and reports to the leader as a **standby**. One catalog entry changes the holder and retires the previous disk.
 
-- Any standby gets its slot once that is overdue.
+- Any standby gets its slot once that is overdue and the holder does not run. [Room and completeness](../bugs/repair/holder-chosen-without-room-or-check.md) decide the other cases.
 - A primary also gets it from a working spare. The coordinator first counts the spare as down, if the other 14 take shares and none is being rebuilt. The leader changes the holder once a survey has found those 14 complete.
   No commit counts a spare that is down. So the write rule holds without either machine.
 - A standby that stores a share that an unreadable segment needs [replaces the holder](../bugs/repair/standby-shares-are-unusable.md).

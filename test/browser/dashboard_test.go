@@ -271,7 +271,7 @@ func TestSparesStandbysAndRenewalAreShown(t *testing.T) {
 	f.waitForText("figures", "0 of 2 spares free, 1 serving, 1 standby")
 	require.Contains(t, f.getText("figures"), "renewal: 12 segments left")
 	require.Equal(t, "g03s07: served by spare g03x00", f.evaluate(`document.querySelector("#zones .server.replaced").ariaLabel`))
-	require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground(`[data-server="g03s07"]`))
+	require.NotEqual(t, f.getBackground(".legend .server.up"), f.getBackground("[data-server=g03s07]"))
 	for _, search := range []struct{ query, expected string }{
 		{"g03x01", "Spareg03x01Statestandby for g03s08"},
 		{"g03x00", "standby: its disk has no room"},

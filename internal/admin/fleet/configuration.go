@@ -135,7 +135,9 @@ func (o *Operator) checkConfig(ctx context.Context, state *clusterState, next *t
 // checkServingSpares refuses a configuration that replaces a server, and removes a spare that serves another slot of its group.
 // replace-server revokes the spare at the address that it gets, and the correction of a wrong address keeps that revocation.
 func (s *clusterState) checkServingSpares(current, next *topology.Config) error {
-	isReplaced := func(server topology.ServerID) bool { return next.GetRevokedSerial(server) > current.GetRevokedSerial(server) }
+	isReplaced := func(server topology.ServerID) bool {
+		return next.GetRevokedSerial(server) > current.GetRevokedSerial(server)
+	}
 	for server, spare := range s.Map.CollectSpareHolders() {
 		if s.servers[server] == nil || next.FindSpare(spare) != nil || isReplaced(server) {
 			continue

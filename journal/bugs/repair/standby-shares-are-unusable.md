@@ -35,7 +35,7 @@ every client and repair job would then have to address machines instead of share
 
 - If each machine of a slot has the last share of another file, one of those files is unreadable until the other has been repaired and the turn has ended.
 - The search reads the group's index once per grace period and change of the map, for as long as a segment is unreadable. It was not timed on a large index.
-- A slot that is overdue changes its holder without a completeness check, also if its spare was only excluded. The search then recovers the file.
+- The slot of a [dead or slow holder](holder-chosen-without-room-or-check.md) changes without a completeness check. If that machine returns with a needed share, the search recovers the file.
 
-**Tests.** `TestStandbyPrimaryGetsItsSlotForUnreadableSegments`, `TestStandbySpareGetsTheSlotForUnreadableSegments`, `TestFileThatNeedsTwoStandbysIsReadableWithinAQuarterOfTheGracePeriod`,
+**Tests.** `TestStandbyPrimaryGetsItsSlotForUnreadableSegments`, `TestStandbySpareGetsTheSlotForUnreadableSegments`, `TestFileThatNeedsTwoStandbysIsReadableWithinASixthOfTheGracePeriod`,
 `TestLostFileChangesNoHolder`, `TestFilesThatNeedBothMachinesOfASlotAreRepaired`, `TestNoCommitDependsOnASpareAfterTheCompletenessCheck`
