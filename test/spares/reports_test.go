@@ -1,10 +1,8 @@
 package spares
 
 import (
-	"io"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,10 +14,6 @@ import (
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
-
-func (f *fixture) newOperator(output io.Writer) *fleet.Operator {
-	return &fleet.Operator{Session: f.Session, Timeout: 10 * time.Second, Output: output, Progress: io.Discard}
-}
 
 func TestStatusFindsAServingSpareWithoutAQuorum(t *testing.T) {
 	runShortFixture(t, func(f *fixture) {
@@ -57,7 +51,7 @@ func TestCorrectedReplacementDoesNotStopAServingSpare(t *testing.T) {
 	runShortFixture(t, func(f *fixture) {
 		spare := f.replaceBySpare("g03s07")
 		address := f.GetConfig().FindSpare(spare).Address
-		operator := f.newOperator(io.Discard)
+		operator := f.newOperator(new(strings.Builder))
 		operator.IsDryRun = true
 		// replaceServer makes the changes of coset cluster replace-server.
 		replaceServer := func(slot uint8, newAddress string) error {
