@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/admin/fleet"
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/catalog/catalogclient"
+	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
@@ -22,11 +23,10 @@ func TestStatusFindsAServingSpareWithoutAQuorum(t *testing.T) {
 		f.Kill(clustertest.FormatTargets(voters...)...)
 
 		// A new process has no map.
-		newSession := *f.Session
-		newSession.Transport = f.Session.Transport.NewPrimaryClient()
+		newSession := &session.Session{Credentials: f.Session.Credentials, Transport: f.Session.Transport.NewPrimaryClient()}
 		defer newSession.Transport.Close()
 		newSession.Catalog = catalogclient.NewClient(newSession.Transport, newSession.Credentials)
-		report, err := health.FetchReport(f.t.Context(), &newSession)
+		report, err := health.FetchReport(f.t.Context(), newSession)
 		require.NoError(f.t, err)
 		require.NotEmpty(f.t, report.CatalogError)
 		require.Equal(f.t, 75-len(voters), report.ServersUp)
