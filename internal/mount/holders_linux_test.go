@@ -46,6 +46,7 @@ func testKilledJobStoresNothing(f fixture) {
 		"silent":     `sh -c 'sh -c "kill -KILL \$\$" >silent; exit $?' || true`,
 		"nested":     `bash -c '{ /bin/echo one >>/dev/stdout; kill -KILL $$; } >nested' || true`,
 		"failing":    `{ echo one; bash -c 'sh -c "echo two; kill -TERM \$\$"; exit 1' || true; } >failing`,
+		"header":     `{ echo one; sh -c 'kill -KILL $$' || true; } >header`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
@@ -91,6 +92,8 @@ func testSuccessfulJobKeepsFile(f fixture) {
 		"continued":  `{ sh -c 'echo one; kill -KILL $$' || true; echo two; } >continued`,
 		"exit":       `bash -c 'exec >exit; echo one; sh -c "echo two; kill -KILL \$\$"; exit 0'`,
 		"log":        `perl -e 'fork or do { open(my $log, ">>", "log"); syswrite($log, "one\ntwo\n"); kill("TERM", $$); sleep }; wait'`,
+		"monitor":    `env --default-signal=INT bash -c '{ sh -c "echo >$gate; exec sleep 600" & read -r <"$gate"; echo one; echo two; kill -KILL $!; wait; } >monitor'`,
+		"helper":     `{ bash -c 'echo one; echo two; sh -c "kill -KILL \$\$"; exit 0'; } >helper`,
 		"pipe":       `bash -c 'exec >pipe; echo one; echo two; kill -PIPE $$' | true`,
 	} {
 		f.runJob(script)

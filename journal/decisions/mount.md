@@ -54,6 +54,9 @@ So it is if another open of the file has the same flags, because `/proc` does no
 | A shell ignores the error of its `close`, or a program exits without one | The error has no other way to the program. The cause can arise after the last write. | Point 3: early checks, failing opens, the mount's exit code |
 | The descriptor is in transit in a Unix socket, or only mapped | It is in no table, and FLUSH equals that of a last close. | That close publishes. Later writes continue the file. The same holds for an older process of another process group that has received it and not written yet: reading all tables of a machine at each close is too slow. |
 | A forked worker opens a file without `O_APPEND`, and its parent stops it | A pool that has finished and one that is abandoned send the same signal. | Discarded, because the file may be incomplete |
+| A program closes the file while it handles a signal, as `dd` and Python's `with` do at SIGINT; or the killed command feeds a pipe, as in `tool \| gzip > file` | The close is that of a program that has finished. | Published |
+| Two jobs append on one mount, one closes, and the other is killed later | At that close, the other's bytes precede and its end is unknown. Omitting them reorders the lines of two jobs that succeed. Waiting breaks point 1, and a write cannot wait, because it holds the inode's lock, which the other's close needs. Refusing, as 0.5.0 did, loses the lines of jobs that share a log and ignore the error. | The close publishes both |
+| A key was deleted before a mount first examines its directory | The catalog keeps no time for a directory, and no name of a deleted key beyond the change log. Refusing would fail every `stat`. | The time omits that deletion |
 | Two machines create a file with `O_EXCL` | The open would have to publish an empty version, against point 1. | Both opens succeed, and the second close fails. `mkdir` is a lock. |
 | The holders are hidden | The two runs above | RELEASE publishes, just after `close` has returned. A kill outside the PID namespace is not seen. |
 | A writer other than the opener is killed, and the opener closes the file and runs on | `sh -c 'tool > file; exit $?'` and `sh -c 'tool > file; exit 0'` are the same up to that close. One is a killed job, and one succeeds. | The rule below |
@@ -68,8 +71,8 @@ A process counts as killed if a signal other than SIGPIPE ends it, or if it exit
 |---|---|
 | The opener | Discarded, except for a worker's log: a fork without `execve` that appends through its own descriptor, and gets SIGTERM while its parent runs |
 | A fork without `execve`, while the opener has the file or by SIGTERM | No effect |
-| A command that has not written, or one that gets SIGTERM, after another process has written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
-| Another command | Discarded, and the opener's `close` fails, unless another process writes afterwards or the opener exits with 0 while it has the file |
+| A command that gets SIGTERM, or one in the background that has not written, after another process has written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
+| Another command | Discarded, and the opener's `close` fails, unless another process writes afterwards or one of its ancestors exits with 0 while it has the file |
 
 Release 0.5.0 discarded the file for any killed writer, and so lost the log of every Python `Pool`.
 

@@ -159,7 +159,7 @@ func (j *Job) checkExit(tracked *process) {
 	isStopped := ending.getSignal() == syscall.SIGTERM
 	hasOtherWriter := j.writerCount > tracked.writerCount
 	switch {
-	case tracked == j.opener && ending.status == 0:
+	case ending.status == 0 && (tracked == j.opener || tracked.isAncestorOf(j.killedWriter)):
 		j.killedWriter = nil
 	case !ending.isKill():
 		// timeout(1) fails like this after it has stopped its command.
@@ -170,7 +170,7 @@ func (j *Job) checkExit(tracked *process) {
 		isLogOfWorker := ending.isFork && isStopped && j.logParentID != 0 && isRunning(j.logParentID)
 		j.isOpenerKilled = !isLogOfWorker
 	case ending.isFork && (isStopped || !j.opener.hasClosed):
-	case hasOtherWriter && (isStopped || tracked.writerCount == 0):
+	case hasOtherWriter && (isStopped || tracked.writerCount == 0 && j.isInBackground(tracked)):
 		j.stoppedCommand = tracked
 	default:
 		j.killedWriter = tracked
@@ -179,6 +179,11 @@ func (j *Job) checkExit(tracked *process) {
 	if ending.status != 0 {
 		j.forgetProcess(tracked)
 	}
+}
+
+// isInBackground reports whether the opener does not wait for tracked. POSIX requires a command that a script starts with & to ignore SIGINT.
+func (j *Job) isInBackground(tracked *process) bool {
+	return j.opener.hasClosed || ignoresInterrupt(tracked.id) && !ignoresInterrupt(j.opener.id)
 }
 
 // isAncestorOf is false for nil.

@@ -88,7 +88,8 @@ func findExit(processID int) *exit {
 		return nil
 	}
 	// proc_pid_stat(5) numbers the fields from 1. The second is a name in parentheses, which may contain any character.
-	const flagsIndex, exitCodeIndex, forkWithoutExecFlag = 9 - 3, 52 - 3, 0x40
+	const flagsIndex, exitCodeIndex = 9 - 3, 52 - 3
+	const forkWithoutExecFlag = 0x40
 	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
 	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= exitCodeIndex {
@@ -114,6 +115,10 @@ func (e *exit) getSignal() syscall.Signal {
 // isKill is false for nil, and for SIGPIPE, which is the ordinary end of a pipeline's first command.
 func (e *exit) isKill() bool {
 	return e != nil && e.getSignal() != 0 && e.getSignal() != syscall.SIGPIPE
+}
+
+func ignoresInterrupt(processID int) bool {
+	return readNumber(fmt.Sprintf("/proc/%d/status", processID), "SigIgn", 16)&(1<<(syscall.SIGINT-1)) != 0
 }
 
 // isRunning is false for a process that is ending, or for which a SIGKILL or SIGTERM is pending.

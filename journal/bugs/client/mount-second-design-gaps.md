@@ -5,7 +5,7 @@
 | Symptom | Cause | Fix | Test in `TestMount` |
 |---|---|---|---|
 | Another job's append published a killed job's overwrite | Any complete open outweighed a killed one | A killed overwrite is discarded | `killed_job_stores_nothing` |
-| A kill before the first write, or a `timeout` after a header, replaced the previous version | Only writers were tracked, and SIGTERM always meant a worker | [The rule](../../decisions/mount.md#a-killed-job) covers both | The same |
+| A kill before the first write, or a kill or `timeout` after a header, replaced the previous version | Only writers were tracked, and SIGTERM always meant a worker | [The rule](../../decisions/mount.md#a-killed-job) covers both | The same |
 | The logs that a pool's workers had opened were discarded | A killed opener always counted | A worker's log is kept | `successful_job_keeps_its_file` |
 | `tool >>log 2>>log` saw no failed commit | RELEASE of the first open committed | The close of the other open decides, or gets the error | `idle_open_reports_the_failure` |
 | A `mkdir` beside the rename of an ancestor stayed under the old name | The rename did not wait for requests in progress | It waits | `rename_beside_new_entries` |
