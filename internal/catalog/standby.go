@@ -35,6 +35,8 @@ type StandbyDetails struct {
 	Uptime           time.Duration `cbor:",omitempty"`
 	// ErasedRound is the latest round of renewal after which the machine has erased all rejected generations.
 	ErasedRound uint64 `cbor:",omitempty"`
+	// ErasedCount counts the shares of which this process has erased such generations. It shows progress.
+	ErasedCount int64 `cbor:",omitempty"`
 }
 
 // StandbySpace describes the disk of a machine that holds no slot.

@@ -143,7 +143,7 @@ func (c *Credentials) EncodeConfigForSpare(presented *x509.Certificate) []byte {
 		return nil
 	}
 	spare := c.GetConfig().FindSpare(claims.Server)
-	if spare == nil || !ed25519.PublicKey(spare.PublicKey).Equal(presented.PublicKey) {
+	if spare == nil || !spare.PublicKey.Equal(presented.PublicKey) {
 		return nil
 	}
 	_, signed := c.GetAppliedConfig()

@@ -157,6 +157,7 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID, includesOb
 			continue
 		}
 		erasable := h.omitProtected(ctx, h.selectAcknowledged(ctx, placed, mrlrc.ShareSet{}))
+		erasable = slices.DeleteFunc(erasable, func(statement keyrenewal.Statement) bool { return !hasSuperseded(statement) })
 		err := h.generations.EraseSuperseded(erasable)
 		if err == nil && includesObsolete {
 			err = h.eraseObsolete(erasable)
@@ -164,6 +165,7 @@ func (h *Holder) eraseRejected(ctx context.Context, ids []segment.ID, includesOb
 		if err != nil {
 			return nil, err
 		}
+		h.erasedCount.Add(int64(len(slices.DeleteFunc(erasable, hasSuperseded))))
 	}
 	remains = make([]bool, len(statements))
 	for position, statement := range statements {

@@ -69,8 +69,9 @@ type Holder struct {
 	// statementLists holds the lists that recent acknowledgements have named, by their digests.
 	statementLists *lru.Cache[Hash, []keyrenewal.Statement]
 	series         *lru.Cache[topology.PlacementID, *series]
-	// erasedRound is the result of GetErasedRound.
+	// erasedRound and erasedCount are the results of GetErasedRound and GetErasedCount.
 	erasedRound atomic.Uint64
+	erasedCount atomic.Int64
 	// acknowledgementMutex keeps acknowledgements out of the erasure of obsolete shares.
 	acknowledgementMutex wait.Mutex
 

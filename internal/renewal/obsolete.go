@@ -31,6 +31,9 @@ type sweepState struct {
 // GetErasedRound returns the latest round after whose end a sweep has left no rejected generation on this server, or 0.
 func (h *Holder) GetErasedRound() uint64 { return h.erasedRound.Load() }
 
+// GetErasedCount returns the number of shares of which this process has erased rejected generations.
+func (h *Holder) GetErasedCount() int64 { return h.erasedCount.Load() }
+
 // runSweeps asks for the decisions on all stored shares after each round, while repair does not reach this server. No driver or
 // repair job tells it of those that it has missed.
 func (h *Holder) runSweeps(ctx context.Context) {

@@ -59,20 +59,28 @@ func waitForErasure(ctx context.Context, client *catalogclient.Client, status *c
 	round := status.Map.EndedRenewalRound
 	config := client.GetConfig()
 	// A standby notices the end of the round with one report, and states its result in another.
-	deadline := time.Now().Add(timeout + catalog.GetStandbyTimeout(&config.Timing))
+	idleTimeout := timeout + catalog.GetStandbyTimeout(&config.Timing)
+	deadline := time.Now().Add(idleTimeout)
+	var previousErasedCount int64
 	for {
 		var pending []topology.ServerID
+		var erasedCount int64
 		for _, standby := range status.Standbys {
 			if standby.Disk != 0 && standby.Details.ErasedRound < round {
 				pending = append(pending, standby.Machine)
 			}
+			erasedCount += standby.Details.ErasedCount
+		}
+		if erasedCount > previousErasedCount {
+			previousErasedCount = erasedCount
+			deadline = time.Now().Add(idleTimeout)
 		}
 		if len(pending) == 0 && status.HasAllStandbys(config) {
 			break
 		}
 		if len(pending) > 0 && time.Now().After(deadline) {
-			return errcode.New(errcode.Unavailable, "the shares are renewed, but after %s the standbys %v still store old ones, which they go on erasing; "+
-				"coset admin retired-disks counts their disks", timeout, pending)
+			return errcode.New(errcode.Unavailable, "the shares are renewed, but the standbys %v still store old ones, and have erased none for %s; "+
+				"they keep trying, and coset admin retired-disks counts their disks", pending, timeout)
 		}
 		if err := wait.Sleep(ctx, progressPollInterval); err != nil {
 			return err

@@ -268,6 +268,7 @@ func (s *Server) startServices() (err error) {
 		DescribeStore: func(details *catalog.StandbyDetails) {
 			details.RegisteredCount = s.collector.CountRegisteredShares()
 			details.ErasedRound = renewalHolder.GetErasedRound()
+			details.ErasedCount = renewalHolder.GetErasedCount()
 		},
 	})
 	s.tasks.Go(func() { s.stop(takeovers.Run(s.ctx)) })

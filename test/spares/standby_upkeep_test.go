@@ -3,6 +3,7 @@ package spares
 import (
 	"context"
 	"io"
+	"maps"
 	"strings"
 	"sync"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/admin/health"
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/renewal"
@@ -27,6 +29,8 @@ func (f *fixture) createStandby(server string) topology.ServerID {
 	f.Kill(server)
 	spare := f.waitForSpare(server, 2*gracePeriod)
 	f.WaitUntilHealthy()
+	// Unlike the rebuilt shares, those that a client writes are verified.
+	maps.Copy(f.objects, clienttest.PutObjects(f.t, f.client, "spare", 12, 30_000))
 	f.Launch(server)
 	f.waitForPrimary(server)
 	f.WaitUntilHealthy()
@@ -73,6 +77,9 @@ func TestStandbyStaysCountedUntilARenewalHasErasedItsShares(t *testing.T) {
 		require.Equal(f.t, len(f.objects), f.countKeyBlocks(spare))
 		require.NoError(f.t, renewal.RenewAll(ctx, f.Session.Catalog, keyrenewal.RoundRequest{}, time.Minute, func(int64) {}))
 		require.Zero(f.t, f.countKeyBlocks(spare))
+		status, err := f.Session.Catalog.GetStatus(ctx)
+		require.NoError(f.t, err)
+		require.EqualValues(f.t, len(f.objects), status.FindStandby(spare).Details.ErasedCount)
 		require.EqualValues(f.t, len(f.objects), f.GetServer(spare).Store.GetUsage().ShareCount, "the rows are still those in use")
 
 		require.NoError(f.t, renewal.RenewAll(ctx, f.Session.Catalog, keyrenewal.RoundRequest{RenewsRows: true}, time.Minute, func(int64) {}))

@@ -10,6 +10,6 @@
 
 **Cost.** A retired disk that is put back later can no longer correct such a share by itself; that needs `admin check`.
 
-**What remains.** While any server is down, the wait is still a scrub interval. Both commands say so, and what ends it. Renewal does not wait for a live source that keeps a share.
+**What remains.** While any server is down, the wait is still a scrub interval. Both commands say so, and what ends it. The source of a move that no drain has caused still keeps its shares that long. Renewal does not wait for a live source that keeps a share.
 
 **Test.** `TestRenewalAfterThePromisedLossWaitsForNoScrubInterval`, `TestDrainAfterThePromisedLossWaitsForNoScrubInterval`, `TestRenewalSkipsOnlyTheSegmentWithAFinding`.
