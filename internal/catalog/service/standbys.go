@@ -133,6 +133,15 @@ func (c *controller) recordStandbyLocked(summary *state.Summary, machine topolog
 	return c.standbys[machine]
 }
 
+// recordFormerHolderLocked returns the record of the running machine that is about to lose the slot of server. It reports only once it
+// has the new map.
+func (c *controller) recordFormerHolderLocked(summary *state.Summary, server topology.ServerID) *standby {
+	record := c.recordStandbyLocked(summary, summary.Map.GetHolder(server))
+	record.Slot = &server.Slot
+	record.Disk = summary.Map.GetServer(server).Disk
+	return record
+}
+
 func (c *controller) expireStandbysLocked(summary *state.Summary) {
 	timeout := catalog.GetStandbyTimeout(&summary.Config.Timing)
 	maps.DeleteFunc(c.standbys, func(_ topology.ServerID, record *standby) bool {
@@ -310,8 +319,7 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 	} else if timing := &summary.Config.Timing; report.HasNeededShare &&
 		c.now >= max(record.nextTurnAt, *record.unreadableSince+catalog.GetStandbyTimeout(timing)) {
 		record.unreadableSince, record.sequences, change.IsForced = nil, nil, true
-		previous := c.recordStandbyLocked(summary, holder)
-		previous.Slot, previous.nextTurnAt = &server.Slot, c.now+getAlternationDelay(timing, holder)
+		c.recordFormerHolderLocked(summary, server).nextTurnAt = c.now + getAlternationDelay(timing, holder)
 		return change
 	}
 	if holder == machine || summary.Map.GetServer(server).Up {
@@ -345,9 +353,7 @@ func (c *controller) planHolderChange(summary *state.Summary, peer *identity.Pee
 		return nil
 	}
 	if mayHolderRun {
-		previous := c.recordStandbyLocked(summary, holder) // The spare reports only once it has the new map.
-		previous.Slot = &server.Slot
-		previous.lacksRoom = c.isHolderFullLocked(server)
+		c.recordFormerHolderLocked(summary, server).lacksRoom = c.isHolderFullLocked(server)
 	}
 	change.MapVersion = record.mapVersion
 	return change
