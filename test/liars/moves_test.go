@@ -129,6 +129,10 @@ func (f *fixture) waitForDrain(group topology.GroupID) (output string, err error
 }
 
 func (f *fixture) requireDrainWaits(group topology.GroupID, expectedProgress string) {
+	f.WaitUntil(waitTimeout, "the group has left the arbiters", func() bool {
+		clusterMap, err := f.Session.Catalog.RefreshMap(f.t.Context())
+		return err == nil && !clusterMap.Arbiters.HasGroup(group)
+	})
 	progress, err := f.waitForDrain(group)
 	require.Error(f.t, err)
 	require.Contains(f.t, progress, expectedProgress)

@@ -261,7 +261,7 @@ func (s *clusterState) describeDrain(group topology.GroupID) string {
 		return fmt.Sprintf("server %s is a catalog voter", s.Map.Voters[index])
 	}
 	if arbiters := s.Map.Arbiters; arbiters.HasGroup(group) {
-		return fmt.Sprintf("group %s counts for a cold start of the catalog, which changes only while %d servers of the groups %v run "+
+		return fmt.Sprintf("group %s counts for a cold start of the catalog, which changes once %d servers of the groups %v have run for 11 s "+
 			"(start lost ones with empty disks)", group, topology.CountArbiterQuorum(len(arbiters.Groups), s.config.Shape.GroupSize), arbiters.Groups)
 	}
 	return ""
