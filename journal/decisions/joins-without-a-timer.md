@@ -34,3 +34,6 @@ With 5 groups, puts wait after the death of any voter. With one voter per group,
 |---|---|
 | Small | 3 s, as before |
 | 20 million files | About 2 minutes, from [the measured 45 MB/s](catalog-scale.md) |
+| 5 million files, on 32 cores at a load average of 450 | 2 minutes 22 s from the kill, in one run of `test/benchmark/catalog` |
+
+The figure for 20 million files is calculated, and was not measured with this design.
