@@ -187,14 +187,15 @@ audit:
 
 # bin/tools/coset-COMMIT is built from the repository's history.
 PREVIOUS_RELEASE := bin/tools/coset-d35bf9cf
-EARLIER_RELEASES := bin/tools/coset-0d2f5db bin/tools/coset-dafce1d bin/tools/coset-dea6961 bin/tools/coset-790e806 $(PREVIOUS_RELEASE)
+FORMAT_4_RELEASE := bin/tools/coset-790e806
+EARLIER_RELEASES := bin/tools/coset-0d2f5db bin/tools/coset-dafce1d bin/tools/coset-dea6961 $(FORMAT_4_RELEASE) $(PREVIOUS_RELEASE)
 $(EARLIER_RELEASES): bin/tools/coset-%:
 	source=$$(mktemp -d) && trap 'rm -rf "$$source"' EXIT && git archive $* | tar -x -C "$$source" && \
 		go -C "$$source" build -buildvcs=false -o "$(CURDIR)/$@" ./cmd/coset
 
-previous-release: $(PREVIOUS_RELEASE)
+previous-release: $(PREVIOUS_RELEASE) $(FORMAT_4_RELEASE)
 earlier-releases: $(EARLIER_RELEASES)
 
-# Upgrades a running cluster of the previous release.
+# Upgrades a running cluster of the previous release, and migrates killed ones of it and of 0.4.0.
 upgrade: previous-release
-	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -previous "$(CURDIR)/$(PREVIOUS_RELEASE)"
+	go test ./test/compatibility -count=1 -timeout 20m -run TestUpgrade -previous "$(CURDIR)/$(PREVIOUS_RELEASE)" -format4 "$(CURDIR)/$(FORMAT_4_RELEASE)"

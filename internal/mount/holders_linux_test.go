@@ -102,7 +102,13 @@ func testSuccessfulJobKeepsFile(f fixture) {
 }
 
 // No mount can make a shell report the error of its own close; journal/decisions/mount.md has the proof.
-func testUnseenFailureFailsLaterOpens(f fixture) {
+func TestKnownBugShellIgnoresFailedCommit(t *testing.T) {
+	shellErr := runShellWhoseCommitFails(startMount(t, startCluster(t)))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Error(t, shellErr) })
+}
+
+// runShellWhoseCommitFails writes the file a, and returns the shell's result.
+func runShellWhoseCommitFails(f fixture) error {
 	f.expectLoss()
 	// With noclobber, the shell opens with O_EXCL, so the commit fails after another client has created the key.
 	command := exec.CommandContext(f.Context(), "bash", "-Cec", `{ /bin/echo second; echo >&2; read -r; } >"$0"`, f.getPath("a"))
@@ -116,11 +122,15 @@ func testUnseenFailureFailsLaterOpens(f fixture) {
 	f.putText("a", "first")
 	_, err = input.Write([]byte("\n"))
 	require.NoError(f, err)
-	require.NoError(f, command.Wait())
+	shellErr := command.Wait()
 	require.Equal(f, "first", f.getStoredText("a"))
+	return shellErr
+}
 
+func testUnseenFailureFailsLaterOpens(f fixture) {
+	_ = runShellWhoseCommitFails(f) // Only the mount's behavior counts here.
 	for _, flags := range []int{os.O_RDONLY, os.O_WRONLY | os.O_APPEND} {
-		_, err = os.OpenFile(f.getPath("a"), flags, 0)
+		_, err := os.OpenFile(f.getPath("a"), flags, 0)
 		require.ErrorIs(f, err, syscall.EIO)
 	}
 	require.ErrorIs(f, os.Rename(f.getPath("a"), f.getPath("b")), syscall.EIO)

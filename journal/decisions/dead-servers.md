@@ -102,7 +102,7 @@ Tinmoor needs **80 spares, restocked monthly**. Without spares, 2.6 groups would
 
 ## Limits
 
-- **Takeovers wait** while more than 9 of 75, or 18 of 150, registrars are down, as during a zone's outage. A smaller quorum would weaken P5.
+- **Takeovers wait** while more than 9 of 75, or 18 of 150 or 17 of their first 75, registrars are down, as during a zone's outage. A smaller quorum would weaken P5.
 - **Three dead slots at once** leave too few signers, and the group moves as before. So does a third death beside two serving spares, until one of them has become a primary. One silent liar has that effect at the second death.
 - **A spare is bound to its slot for good**, also after the primary has returned.
 - **A primary that returns with an empty disk** gets its slot too, which costs a second rebuild. `replace-server --address` makes the spare the primary instead.

@@ -18,6 +18,9 @@ with uninstalled groups or spares, and reading showed a lost lock.
 **The keepers' proof.** A change is acknowledged once two thirds of the keepers of each set of the record have it. The leader drops the outgoing set only after two thirds of the other's keepers have copied the whole log.
 So the common set of the newest stable record has every acknowledged change. A restored catalog first copies a record under which a census passes, which contains that set, and then asks three fifths of each set's keepers.
 
+**A round of 0.5.0** needed any 132 of 150 registrars, so it may have only 57 of the first 75. It then shares 56 indexes with a later round of 74, one fewer than the
+[lemma](dead-servers.md) uses. For such a pair, the missing index counts as one more unreliable ID in Assumption R. Requiring all 75 would exclude the dead server itself.
+
 ## Options that failed
 
 | Option | Why not |

@@ -25,6 +25,8 @@ import (
 
 var previousPath = flag.String("previous", "", "the binary of the previous release, from which the TestUpgrade tests start; see make upgrade")
 
+var format4Path = flag.String("format4", "", "the binary of release 0.4.0, the newest whose catalog the migration converts")
+
 // release runs one binary on the cluster in directory. In a command line, DIR stands for that directory.
 type release struct {
 	*testing.T
@@ -196,7 +198,7 @@ func TestUpgrade(t *testing.T) {
 	previous, current := release{t, *previousPath, t.TempDir()}, release{t, devclustertest.BuildExecutable(t), ""}
 	current.directory = previous.directory
 	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
-	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 75)), "bucket create --write-once runs",
+	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 85)), "bucket create --write-once runs",
 		"cluster enrol --dir DIR lab --grants genomes:read", "cluster enrol --dir DIR withdrawn --grants genomes:read", "cluster revoke --dir DIR withdrawn",
 		"admin apply-config DIR/ca/cluster.signed", "admin quota lab 3TB")
 	files, part := map[string][]byte{}, generateContents(9, 5<<20)
@@ -295,22 +297,38 @@ func TestUpgrade(t *testing.T) {
 	previous.requireFailure("server --config DIR/servers/"+leader+"/server.toml", "the catalog has format version 6")
 }
 
-// TestUpgradeMigratesKilledCluster migrates a catalog of the previous release that was being written to when all servers were killed.
+// TestUpgradeMigratesKilledCluster migrates catalogs that were being written to when all servers were killed.
 func TestUpgradeMigratesKilledCluster(t *testing.T) {
-	if *previousPath == "" {
-		t.Skip("needs -previous")
+	if *previousPath == "" || *format4Path == "" {
+		t.Skip("needs -previous and -format4")
 	}
 	t.Parallel()
+	for name, executable := range map[string]string{"format 4": *format4Path, "format 5": *previousPath} {
+		t.Run(name, func(t *testing.T) { migrateKilledCluster(t, executable) })
+	}
+}
+
+func migrateKilledCluster(t *testing.T, executable string) {
 	directory := t.TempDir()
-	previous, current := release{t, *previousPath, directory}, release{t, devclustertest.BuildExecutable(t), directory}
+	previous, current := release{t, executable, directory}, release{t, devclustertest.BuildExecutable(t), directory}
 	t.Cleanup(func() { current.requireSuccess("dev kill --dir DIR all") })
-	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --spares 0 --base-port ", devclustertest.ReservePorts(t, 75)))
+	// Release 0.5.0 adds two spares to each group.
+	previous.requireSuccess(fmt.Sprint("dev start --dir DIR --base-port ", devclustertest.ReservePorts(t, 85)))
 	stopLoad := previous.startLoad(0)
 	time.Sleep(2 * time.Second)
 	files := stopLoad()
 	files["genomes/last"] = []byte("acknowledged")
 	previous.requireSuccessWithInput(files["genomes/last"], "put - genomes/last")
-	current.requireSuccess("dev kill --dir DIR all", "dev migrate --dir DIR", "dev start --dir DIR")
+	previous.requireSuccess("dev kill --dir DIR all")
+	if _, stderr, err := current.runCommand(nil, "dev migrate --dir DIR"); err != nil {
+		require.Equal(t, *format4Path, executable, stderr)
+		require.Contains(t, stderr, "may be an acknowledged change")
+		previous.requireSuccess("dev start --dir DIR", "admin wait-healthy --timeout 5m", "dev stop --dir DIR")
+		current.requireSuccess("dev migrate --dir DIR")
+	}
+	current.requireSuccess("dev start --dir DIR")
 	current.requireFiles(files)
-	previous.requireFiles(files)
+	if executable == *previousPath {
+		previous.requireFiles(files)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"log/slog"
+	"maps"
 	"net"
 	"slices"
 	"sync"
@@ -181,6 +182,12 @@ func (c *testCluster) setDown(isDown bool, servers ...topology.ServerID) {
 	}
 }
 
+func (c *testCluster) hasStoppedServer() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Contains(slices.Collect(maps.Values(c.isDown)), true)
+}
+
 func getDiskID(server topology.ServerID) topology.DiskID {
 	return topology.DiskID(1000*int(server.Group) + int(server.Slot) + 1)
 }
@@ -268,7 +275,7 @@ func (c *testCluster) commitKey(key string, dataLength int64) catalog.SegmentRec
 	c.Helper()
 	head := c.newSegment(dataLength)
 	_, err := c.admin.Commit(c.ctx, catalog.CommitRequest{Key: key, Head: head})
-	if errors.Is(err, errcode.ErrStale) {
+	if errors.Is(err, errcode.ErrStale) && c.hasStoppedServer() {
 		// The leader does not count stopped servers, so a client writes again at a lower dimension.
 		head = c.newSegment(dataLength)
 		head.Record.Descriptor.Dimension = slices.Min(c.config.ListWriteDimensions())

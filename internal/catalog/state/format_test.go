@@ -8,7 +8,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/state/queries"
+	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // recordedLog is the log of a test of this package under format 5.
@@ -39,5 +43,21 @@ func TestFormat5LogsGiveTheStateOfThePreviousRelease(t *testing.T) {
 	require.NotEmpty(t, logs)
 	for _, log := range logs {
 		require.Equal(t, log.Digest, replayLog(t, log.Commands), log.Name)
+	}
+}
+
+// A commit stores this answer, so release 0.5.0 must agree with it.
+func TestSearchForARetiredVersionIsBoundedOnlyInFormat6(t *testing.T) {
+	h := newHarness(t)
+	upload := h.createUpload("key")
+	for range catalog.MaxListLimit + 2 {
+		h.requireCode(errcode.OK, makeRegisterPart(upload, 1, new(h.newSegment(1))))
+	}
+	for format, expected := range map[int]bool{5: false, 6: true} {
+		cluster := h.GetCluster()
+		cluster.Map.CatalogFormat = format
+		h.setRecord(schema.ClusterKey, cluster)
+		view := &queries.View{Reader: h.database}
+		require.Equal(t, expected, view.HasRetiredVersion(&catalog.KeyReference{Bucket: testBucket, Key: "key"}), "format %d", format)
 	}
 }

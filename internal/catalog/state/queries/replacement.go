@@ -24,13 +24,13 @@ func (v *View) IsWrittenAfterRecentPurge(key *catalog.KeyReference) bool {
 	return object == nil || object.ModifiedAt >= bucket.RecentPurgesStartedAt
 }
 
-// HasRetiredVersion assumes one after catalog.MaxListLimit retired segments of uploads.
+// HasRetiredVersion assumes one, in format 6, after catalog.MaxListLimit retired segments of uploads.
 func (v *View) HasRetiredVersion(key *catalog.KeyReference) bool {
 	retiredCount := 0
 	prefix := schema.MakeNamePrefix(schema.TableRetired, key.Bucket, key.Key)
 	for recordKey, retired := range ScanRecords[schema.RetiredRecord](v, prefix, schema.MakePrefixEnd(prefix)) {
 		retiredCount++
-		if retiredCount > catalog.MaxListLimit {
+		if retiredCount > catalog.MaxListLimit && v.hasFormat6() {
 			return true
 		}
 		// A replaced part and the metadata of a completed upload belong to an upload, and have no part list.
