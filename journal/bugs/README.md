@@ -3,29 +3,38 @@
 ## `catalog`
 
 - [An alias answered with another ID than its listing](catalog/alias-differs-from-listing.md)
+- [An alias, and the delete markers above it, never expired](catalog/alias-of-overdue-version-never-expires.md)
 - [`admin check` reported a stored share as lacking after one failed probe](catalog/check-reports-share-after-one-failed-probe.md)
 - [A commit counted the acknowledgements of revoked servers](catalog/commit-counts-revoked-servers.md)
+- [A version was acknowledged although its earlier segments had lost their margin](catalog/commit-ignores-lost-shares.md)
 - [Of two conflicting catalogs, one kept serving](catalog/conflicting-catalog-keeps-serving.md)
 - [A voter's crash lost its newest read records](catalog/crash-loses-read-records.md)
 - [A permission or descriptor error could discard a voter's database](catalog/discarded-voter-database.md)
 - [A query with a distant time missed a destroyed version](catalog/distant-time-overflows.md)
 - [A mutation that ran was reported as refused](catalog/executed-mutation-reported-as-refused.md)
+- [One voter whose rejoin failed blocked every replacement](catalog/failed-rejoin-blocks-replacement.md)
 - [A write that resembled an earlier one got 200 and was not stored](catalog/false-repetition.md)
 - [fetch-lineage --force ended an upgrade beside running old voters](catalog/forced-lineage-diverges-voters.md)
 - [A full cluster replaced no dead voter](catalog/full-cluster-keeps-dead-voter.md)
 - [A power loss that destroyed a group plus 2 needed a confirmed recovery](catalog/group-loss-in-power-loss.md)
+- [An invited server was its own confirmation](catalog/invited-server-confirms-itself.md)
 - [Records of large grants blocked the audit log](catalog/large-audit-records.md)
 - [Late audit records made `--since` skip others](catalog/late-audit-records.md)
 - [A learner with a blocked disk kept a change of voters running for ever](catalog/learner-without-progress.md)
+- [A lease could outlive the arbiter record that should have ended it](catalog/lease-outlives-arbiter-record.md)
 - [Listings timed out for minutes on a saturated machine](catalog/listings-time-out-under-overload.md)
 - [A maintenance mark left the catalog without its margin](catalog/maintenance-mark-voters.md)
+- [Voters without a lease served the map](catalog/map-without-lease.md)
 - [Mutations ignored a condition, or acted on another target](catalog/mutation-ignores-limit.md)
 - [A new voter delayed the lookups that preferred it](catalog/new-voter-delays-lookups.md)
+- [Only one follower ever renewed the lease for the leader](catalog/one-follower-renews-lease.md)
 - [One follower could state usage and bucket counts](catalog/one-voter-states-counts.md)
 - [Servers flooded the voters after a restore changed the origin](catalog/origin-refusal-is-retried.md)
 - [CPU overload cost the quorum for 95 s (not reproduced)](catalog/overload-costs-quorum.md)
 - [Two values from other servers could cause a panic](catalog/panics-on-peer-values.md)
 - [A quorum behind a partition acknowledged deletes that a recovery lost](catalog/partitioned-quorum-acknowledges.md)
+- [One purge stopped every write of the cluster](catalog/purge-stops-catalog.md)
+- [A put was acknowledged before slow voters had joined](catalog/put-acknowledged-before-voters-join.md)
 - [A put after the silent loss of a voter did not survive a group plus 2 unaided](catalog/put-after-silent-voter-loss.md)
 - [Puts were refused for 8 s after the loss of a group plus 2](catalog/put-waits-after-group-loss.md)
 - [Without a quorum, status omitted every voter that had ever been replaced](catalog/quorum-advice.md)
@@ -33,19 +42,27 @@
 - [`recover-catalog` left no audit record](catalog/recovery-has-no-audit-record.md)
 - [A confirmed recovery in a partition discarded the other side's writes](catalog/recovery-in-a-partition.md)
 - [A recovery that counted inactive groups made two catalogs](catalog/recovery-with-inactive-groups.md)
+- [Refused parts and running streams occupied the disks without a charge](catalog/refused-rows-without-charge.md)
 - [A removed voter made a lost quorum look like a partition](catalog/removed-voter-hides-lost-quorum.md)
 - [Replacements of servers that are only cut off made two catalogs](catalog/replacements-of-running-servers.md)
+- [A full cluster with a large catalog replaced no dead voter](catalog/reserve-too-small-for-voter.md)
 - [One group on old disks ran a second catalog](catalog/second-catalog-from-old-disks.md)
 - [A shutdown in sequence moved every voter into one group](catalog/sequential-shutdown.md)
 - [A shorter retention ended an open read](catalog/shorter-retention-ends-read.md)
 - [On slow disks no voter was ever replaced](catalog/slow-disk-never-joins.md)
+- [A spare kept a returning voter from restoring the quorum](catalog/spare-hides-voter.md)
 - [A group's return split placements for minutes](catalog/splits-cause-each-other.md)
 - [A voter that had just started refused a valid prefix grant](catalog/starting-voter-refuses-recipient.md)
+- [Voters diverged at the end of a temporary grant](catalog/state-machine-reads-clock.md)
 - [Status called the margin unknown after an election](catalog/status-after-election.md)
+- [`status` never found a catalog whose initial voters had lost power](catalog/status-misses-replaced-voters.md)
+- [Counts that a lab controls made single commands and queries long](catalog/unbounded-commands-and-queries.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
 - [`watch` showed the keys of a time without a grant](catalog/watch-counts-expired-grant.md)
+- [Idle watches took the voters' request memory](catalog/watches-take-request-memory.md)
 - [A withdrawn version could be moved and retagged, and ended a search](catalog/withdrawn-version-stays-usable.md)
+- [The write grant erased the tags of kept versions](catalog/writer-erases-kept-tags.md)
 
 ## `certificates`
 
@@ -55,6 +72,7 @@
 - [A prefix grant came back when its signer regained the admin grant](certificates/ended-grant-returns.md)
 - [An expired administrator's key replaced a running catalog](certificates/expired-administrator-restores.md)
 - [No server could restart after the fourth CA rotation](certificates/fourth-ca-rotation-blocks-restart.md)
+- [A prefix grant returned with its creator's admin access](certificates/grant-returns-after-temporary-admin.md)
 - [One ineffective revocation made a limited key's later `apply-config` runs fail](certificates/ineffective-revocation-fails-later-runs.md)
 - [An interrupted set-grants never revoked](certificates/interrupted-set-grants.md)
 - [An outdated CA directory returned a withdrawn grant during an upgrade](certificates/outdated-ca-returns-grant-during-upgrade.md)
@@ -66,6 +84,7 @@
 - [A restored CA directory could admit a revoked lab again](certificates/restored-ca-readmits-revoked-lab.md)
 - [The end of a CA rotation denied a valid lab](certificates/resumed-session-after-rotation.md)
 - [A revoked key was certified again](certificates/revoked-key-certified-again.md)
+- [The rotation of the CA locked out every serving spare](certificates/rotation-locks-out-spares.md)
 - [A temporary grant that ended during `set-grants` became permanent](certificates/timed-grant-becomes-permanent.md)
 - [A wider temporary grant removed a narrower one that ended later](certificates/timed-grant-shortens-another.md)
 - [`update-ca` replaced a certificate from its arguments by an older one](certificates/update-ca-adopts-older-certificate.md)
@@ -80,6 +99,7 @@
 - [A command that was blocked on a pipe ignored SIGTERM](cli/blocked-pipe-ignores-sigterm.md)
 - [Two runs of `sync` for one large file both failed](cli/concurrent-syncs-both-fail.md)
 - [A copy made a private file readable](cli/copy-drops-file-mode.md)
+- [`rm -r` deleted a key that `cp -r` omitted](cli/cp-tree-omits-prefix-key.md)
 - [A denied dry run blamed the catalog, or succeeded](cli/denied-dry-run-blames-the-catalog.md)
 - [A destroyed delete marker misled `undelete`](cli/destroyed-marker-blocks-undelete.md)
 - [Downloads replaced newer local files](cli/download-destroys-local-data.md)
@@ -91,6 +111,7 @@
 - [`bucket lifecycle` restored a rule that another command had removed](cli/lifecycle-loses-concurrent-change.md)
 - [A missing key list looked like a finished purge](cli/missing-key-list-exit-code.md)
 - [Another user's unfinished download failed every `sync`](cli/other-users-unfinished-download.md)
+- [Two overlapping write-only syncs made every later one fail](cli/overlapping-write-only-syncs.md)
 - [A purge list skipped keys, and its exit code hid failures](cli/purge-list-skips-keys.md)
 - [`put --metadata` shortened values](cli/put-metadata-drops-characters.md)
 - [`rclone move --checksum` deleted the only copy of a changed file](cli/put-seals-no-md5.md)
@@ -110,6 +131,8 @@
 - [`undelete` restored the version of an earlier delete](cli/undelete-after-several-deletes.md)
 - [`undelete` restored the wrong version, or hid that the right one was gone](cli/undelete-restores-wrong-version.md)
 - [`sync` and `put -r` stored another user's open file](cli/unknown-writer.md)
+- [The manual's withdrawal garbled a key with a retention date](cli/withdrawal-list-garbles-locked-key.md)
+- [One withdrawn key stopped sync, or made it replace the other files](cli/withdrawn-key-stops-sync.md)
 
 ## `client`
 
@@ -121,13 +144,26 @@
 - [A read timed out although a needed server had been reachable for 5 s](client/failed-dial-repeated-late.md)
 - [Frozen servers stopped all uploads and doubled a gateway's memory](client/frozen-servers-stall-uploads.md)
 - [The largest timeout failed reads on a healthy cluster](client/largest-timeout-overflows.md)
+- [A listing had no name of a file that was renamed meanwhile](client/listing-omits-renamed-file.md)
+- [An append on a mount dropped metadata, reverted tags and copied a withdrawn version](client/mount-append-changes-more-than-contents.md)
 - [A mount stored the fragment of a killed job](client/mount-commits-before-last-close.md)
 - [A descriptor of a replaced file overwrote its replacement](client/mount-descriptor-overwrites-replacement.md)
+- [The listing, existence and time of a mounted directory were untrue](client/mount-directories-are-untrue.md)
+- [A mount discarded the file of a program that succeeded](client/mount-discards-file-of-successful-program.md)
+- [A write to a mount succeeded and was not stored](client/mount-hides-failed-writes.md)
+- [A mount published a fragment after a stat, a read or a bind mount](client/mount-loses-holder-with-its-path.md)
+- [`sendfile` on a mount returned a version cut to the size of another](client/mount-open-gets-wrong-inode.md)
+- [A rename on a mount lost keys, tags and the modification time](client/mount-rename-loses-keys-and-times.md)
+- [The mount's second design published fragments, lost logs and dated directories wrongly](client/mount-second-design-gaps.md)
+- [An outage within the timeout ended a large put](client/outage-ends-stream.md)
 - [A read refused after a wrong move and another move (one case is open)](client/read-after-wrong-moves.md)
 - [Gets failed when 32 processes started on a 10 Mbit/s link](client/read-times-out-despite-progress.md)
+- [A resumed upload lost its tags](client/resumed-upload-drops-tags.md)
+- [A multipart object with full metadata and a tag could not be rewritten](client/rewrite-refuses-full-metadata.md)
 - [A rolling restart failed a slow stream](client/rolling-restart-fails-stream.md)
 - [`Put` failed for a section that ends past its file](client/section-reader-past-end.md)
 - [`Put` of a slow stream ignored its context](client/slow-stream-ignores-context.md)
+- [A slow move to another bucket destroyed a newer version](client/stale-move-destroys-newer-version.md)
 - [A stalled entropy device hung every write](client/stalled-entropy-device.md)
 - [status called files unreadable because of a superseded version](client/superseded-version-unreadable.md)
 - [A read of share format 1 without a witness is delivered](client/unsigned-read-without-witness.md)
@@ -142,13 +178,18 @@
 - [One full disk blocked every purge](erasure/full-disk-blocks-purge.md)
 - [A purge advised to purge a key that held another file](erasure/purge-advises-to-erase-other-contents.md)
 - [A purge was confirmed while shares without a key remained](erasure/purge-ignores-unregistered-shares.md)
+- [A purge confirmed the erasure while a copy stayed readable](erasure/purge-misses-encoded-copy.md)
 - [A purge was confirmed by a search that preceded it](erasure/purge-reuses-earlier-search.md)
 - [A recursive purge gave key names to a lab without the read grant](erasure/purge-reveals-names.md)
 - [A purge left no `purge` record](erasure/purge-without-audit-record.md)
+- [A renewal reset the count of retired disks that decode a file](erasure/renewal-hides-exposed-generation.md)
 - [Retired disks with live shares counted as harmless](erasure/retired-disks-undercounted.md)
 - [A retired disk that returned during a put counted as harmless](erasure/returned-disk-undercounted.md)
 - [A purge after a rollback to the second release leaves quarantined shares](erasure/rollback-keeps-quarantined-shares.md)
+- [Standbys kept renewed and moved shares, and could be recorded as destroyed](erasure/standbys-keep-shares.md)
 - [A put that died before the upgrade blocked the purges of its bucket](erasure/uncommitted-share-blocks-purges.md)
+- [A purge without a match blocked `sync`, and had no audit record](erasure/unmatched-purge-has-no-audit-record.md)
+- [Requests used a withdrawn version like a live one](erasure/withdrawn-version-is-used.md)
 - [Write errors undid an erasure](erasure/write-errors-undo-erasure.md)
 
 ## `gateway`
@@ -178,6 +219,7 @@
 - [An Arrow dataset joined two versions after a pause](gateway/listed-read-joins-versions.md)
 - [An Arrow data set returned a prefix of a new version](gateway/listed-size-truncates-read.md)
 - [`mc find --metadata` found nothing, and exited with 0](gateway/listing-omits-metadata.md)
+- [A malformed lifecycle filter expired the whole bucket](gateway/malformed-settings-applied.md)
 - [A round trip garbled non-ASCII metadata](gateway/metadata-round-trip.md)
 - [A multipart copy lost rclone's MD5](gateway/multipart-copy-drops-md5.md)
 - [A multipart copy stored a mix or a prefix of its source](gateway/multipart-copy-joins-versions.md)
@@ -189,20 +231,28 @@
 - [A queued move stored a prefix of a newer version](gateway/queued-move-truncates.md)
 - [A range joined two versions after a long pause](gateway/range-after-long-pause.md)
 - [A download in ranges joined two versions](gateway/ranges-join-versions.md)
+- [A recipient's gateway ignored the CORS rules](gateway/recipient-ignores-cors.md)
 - [An idle Arrow file joined two versions after a second HEAD, or if it was small](gateway/reopened-file-joins-versions.md)
 - [A repeated access key kept its rights if one entry had an error](gateway/repeated-access-key.md)
+- [A repeated PUT postponed the expiry of its key](gateway/repeated-put-postpones-expiry.md)
 - [A retransmitted S3 request destroyed a newer write](gateway/retransmitted-s3-request.md)
 - [One thread's retry let another join two versions](gateway/retry-ends-other-threads-read.md)
+- [samtools had no keys after a sign-in](gateway/role-leaves-htslib-without-keys.md)
 - [`s5cmd mv` onto the same key deleted it](gateway/s5cmd-move-onto-itself.md)
 - [Behind a proxy, a second late attempt replaced a newer write](gateway/second-late-attempt-replaces-write.md)
+- [A copy onto itself undid a change of tags](gateway/self-copy-reverts-tags.md)
 - [A move onto itself with new metadata deleted the object](gateway/self-move-with-metadata.md)
+- [A logout token signed in](gateway/sign-in-accepts-logout-token.md)
 - [With a slow clock, every retry of a PUT gets 503](gateway/slow-clock-put-refused-on-every-retry.md)
 - [The search for an Arrow process exceeded Arrow's timeout](gateway/slow-process-lookup.md)
 - [rclone and s3cmd got the MD5 of earlier contents](gateway/stale-md5.md)
+- [Shortcuts acknowledged a write without its guarantees](gateway/success-without-a-write.md)
 - [A request for the last bytes got 412 for a day](gateway/suffix-range-refused.md)
+- [An unverified e-mail address selected another person's files](gateway/unverified-email.md)
 - [A multipart upload kept the MD5 of other contents](gateway/unverified-multipart-md5.md)
 - [A version marker revealed keys outside the prefixes of a key pair](gateway/version-marker-reveals-key.md)
 - [Waiting requests took a gateway beyond its memory limit](gateway/waiting-requests-memory.md)
+- [A gateway that may not read the destination completed a copy of two versions](gateway/write-only-gateway-joins-versions.md)
 - [`--no-overwrite` was refused with only the write grant](gateway/write-only-no-overwrite.md)
 - [A write-only client could not complete its own upload](gateway/write-only-upload-evicted.md)
 
@@ -210,8 +260,10 @@
 
 - [apply-config reported running servers as silent](operations/apply-config-skips-running-servers.md)
 - [can-stop ignored full disks, scrub findings and new files](operations/can-stop-too-optimistic.md)
+- [Four commands overlooked machines that hold no slot](operations/commands-skip-standbys.md)
 - [Two operators both passed the check of a maintenance](operations/concurrent-maintenance.md)
 - [Two runs of coset-luks rebind destroyed a volume](operations/concurrent-rebind.md)
+- [A corrected `replace-server` stopped a serving spare](operations/corrected-replacement-stops-spare.md)
 - [The dashboard showed unknown servers as down](operations/dashboard-shows-unknown-as-down.md)
 - [`coset-deploy install` ignored files that it could not read](operations/deploy-ignores-unreadable-files.md)
 - [`coset-deploy` could install the bootstrap marker twice](operations/deploy-keeps-bootstrap-marker.md)
@@ -222,6 +274,7 @@
 - [A refused configuration spread and stopped the catalog](operations/refused-configuration-spreads.md)
 - [replace-server dropped the inventory's listen and metrics addresses](operations/replacement-drops-addresses.md)
 - [A restore or recovery with replacements at new addresses never served](operations/replacements-at-new-addresses.md)
+- [`status`, `can-stop` and the dashboard ignored spares](operations/reports-ignore-spares.md)
 - [A rolling restart lowered the rank of files](operations/rolling-restart-lowers-rank.md)
 - [One --allow-shared-hosts turned the host check off for ever](operations/shared-hosts-flag-persists.md)
 - [wait-healthy passed while servers were down](operations/wait-healthy-ignores-empty-placements.md)
@@ -233,10 +286,12 @@
 - [A change of coordinator started a move to a group without room](repair/coordinator-change-forgets-space.md)
 - [A dead group never moved while 2 servers of another group were down](repair/dead-group-never-moves.md)
 - [A drain accepted a full group as its receiver](repair/drain-accepts-full-receiver.md)
+- [Drains and renewals waited for a scrub interval](repair/drain-and-renewal-wait-for-scrub.md)
 - [A drain was accepted with the room that a rebuild needed](repair/drain-ignores-begun-moves.md)
 - [A drain waited for a server with a failed disk](repair/drain-waits-for-failed-disk.md)
 - [A move in two zones left a target that had room](repair/faster-target-counts-shares-twice.md)
 - [A scrub finding returned after `admin check`](repair/finding-returns-after-admin-check.md)
+- [A slot's holder was chosen without regard to room or completeness](repair/holder-chosen-without-room-or-check.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](repair/isolated-coordinator-beside-leader.md)
 - [Two liars got three right shares quarantined](repair/key-blocks-frame-right-shares.md)
 - [A server that missed a ledger update kept an ended finding for hours](repair/missed-ledger-update-keeps-finding.md)
@@ -249,11 +304,14 @@
 - [Findings stayed for minutes after their cause had ended](repair/pass-delays-rechecks.md)
 - [A move fills one group and stalls beside an empty one](repair/placement-fits-no-single-group.md)
 - [The planner chose a wiped source, or a group with one full disk](repair/planner-misjudges-room.md)
+- [A probe added shares of different generations](repair/probe-adds-generations.md)
 - [Rebalancing took a share from healthy files](repair/rebalance-onto-one-small-disk.md)
 - [A rebuild stalled although its zone had room in total](repair/rebuild-does-not-split-placement.md)
 - [A server of a removed group crashed while it compared moved shares](repair/removed-group-crashes-its-server.md)
+- [A full server kept only obsolete shares after a renewal](repair/renewal-strands-full-server.md)
 - [An administrator's `repair limit` removed the end of an operator's pause](repair/repair-limit-extends-pause.md)
 - [Repair onto full disks sent without end](repair/repair-onto-full-disks.md)
+- [A replacement could supersede renewed rows that had been verified meanwhile](repair/replacement-of-verified-rows.md)
 - [A healthy coordinator left its role after a callback](repair/reporting-coordinator-leaves-role.md)
 - [`admin scrub` left no audit record](repair/scrub-without-audit-record.md)
 - [A running group stayed down](repair/silent-group.md)
@@ -261,6 +319,7 @@
 - [A drain that relied on a split did not end](repair/split-overfills-fullest-disk.md)
 - [A restore or a concurrent command brought back a pause of repair](repair/stale-repair-settings.md)
 - [Shares on a standby were unusable](repair/standby-shares-are-unusable.md)
+- [A server behind an inbound firewall reported itself up](repair/unreachable-server-counts-as-up.md)
 
 ## `restore`
 
@@ -268,22 +327,38 @@
 - [A restore after a drain and a renewal never found the files](restore/adoption-hides-moved-shares.md)
 - [A mutation of a blocked bucket waited for its whole timeout](restore/blocked-mutation-waits.md)
 - [A read of a blocked bucket waited for its whole timeout](restore/blocked-read-waits.md)
+- [A delete or a renewal after a restore destroyed files of a newer backup](restore/delete-after-restore-destroys-newer-backup.md)
 - [A server rewrote a delete mark that it already had](restore/delete-mark-is-rewritten.md)
+- [A restore could miss a delete whose marks were on lost disks](restore/delete-marks-on-lost-disks.md)
 - [A blocked bucket acknowledged the delete of a lost version](restore/delete-of-lost-version.md)
 - [`status` said healthy while a restore blocked a bucket](restore/healthy-with-blocked-buckets.md)
+- [Uninstalled groups stopped locked writes and restores, and a restore could miss a lock](restore/keepers-ignore-arbiters.md)
+- [A lost version could be locked, and then not deleted](restore/lost-version-can-be-locked.md)
 - [A restore reverted the delete of a file that was written during the backup](restore/put-beside-backup-leaves-no-mark.md)
 - [A restore reverted a repeated delete without an error](restore/repeated-delete-leaves-no-mark.md)
 - [A restore blocked an unchanged bucket, and blamed the voters](restore/restore-blocks-unchanged-bucket.md)
+- [A restore dropped the first lock of a version from before release 0.5.0](restore/restore-drops-first-lock-of-old-version.md)
 - [A restore before the end of the upgrade returned old contents](restore/restore-during-upgrade.md)
+- [A restore forgot a disk that had joined and left after its backup](restore/restore-forgets-retired-disk.md)
+- [A restore left a file that was encoded again under neither name](restore/restore-loses-encoded-move.md)
 - [A restore left a renamed file under neither name](restore/restore-loses-renamed-file.md)
+- [A restore lost the tags of a version that was retagged or moved](restore/restore-loses-tags.md)
 - [The restore's commands omitted steps and losses](restore/restore-procedure.md)
+- [A restored catalog refused the current configuration](restore/restore-refuses-current-configuration.md)
+- [A restore put locked versions in the order of their locks](restore/restore-reorders-locked-versions.md)
 - [A restored catalog returned old contents, and expired what a newer backup holds](restore/restore-returns-old-contents.md)
 - [A restore reused numbers that servers, labs and exports remember](restore/restore-reuses-numbers.md)
 - [A restore reverted a delete without an error](restore/restore-reverts-delete.md)
+- [A restore made a deleted locked version current](restore/restore-revives-locked-version.md)
+- [A restore revived the default retention of a deleted bucket](restore/restore-revives-retention-of-deleted-bucket.md)
 - [A restore never rebuilt a segment that was split between two groups](restore/restore-split-segment.md)
 - [A restored upload completed without its shares](restore/restored-upload-completes-without-parts.md)
+- [A restored catalog lost the voters whose slots spares had held](restore/restored-voters-held-by-spares.md)
+- [One standby kept `list-unreadable` from calling any key lost](restore/standby-hides-lost-keys.md)
+- [A third restore within 12 days could lower the placement IDs](restore/third-restore-lowers-placement-ids.md)
 - [A restore reverted a recursive delete that followed an unknown outcome](restore/unacknowledged-delete-leaves-no-mark.md)
 - [One voter wrote the backup unconfirmed](restore/unconfirmed-backup.md)
+- [Uninstalled groups stopped every takeover](restore/uninstalled-groups-block-takeover.md)
 - [An upgrade after a recovery and a rollback left no catalog](restore/upgrade-after-recovery-and-rollback.md)
 
 ## `store`
@@ -303,6 +378,7 @@
 - [The fault campaign probed segments with other segments' lengths](tests/campaign-probes-wrong-lengths.md)
 - [Three tests that were listed as flaky](tests/flaky-tests.md)
 - [A test of a lying follower panicked in its setup](tests/lying-follower-test-starts-early.md)
+- [The mutation `map-of-one-server` removed no safeguard](tests/map-mutation-removed-nothing.md)
 - [The simulated operator recovered the catalog with too few servers](tests/simulated-operator-recovers-with-too-few.md)
 - [`make faults` did not detect `restart-gate`](tests/stale-quorum-fault-replaces-voters.md)
 - [`make audit` ran into its timeout of 2 hours](tests/stall-watchers-stop-tests.md)

@@ -4,6 +4,7 @@
 - [Direct or forwarded aggregation](aggregation-shape.md)
 - [At most one catalog: arbiter groups and applied machines](arbiter-groups.md)
 - [Repair on a link that readers keep busy](busy-links.md)
+- [Catalog format 6, and the end of the rolling upgrade from 0.4.0](catalog-format-6.md)
 - [The catalog's lineage](catalog-lineage.md)
 - [The catalog under a burst of new clients](catalog-overload.md)
 - [Catalog requests: retries, lookups and moves](catalog-requests.md)
@@ -16,6 +17,7 @@
 - [Verifying repairs: the codeword check](codeword-check.md)
 - [One confirmed query](confirmed-query.md)
 - [Copies and renames without moving data](copies.md)
+- [How a purge finds the copies that were encoded again](copy-sets.md)
 - [A spare takes over a dead server's index](dead-servers.md)
 - [Reads after a loss](degraded-reads.md)
 - [A throttle that yields only to its own delay](delay-controller.md)
@@ -26,6 +28,7 @@
 - [Failed, slow and full disks](disk-monitor.md)
 - [One queue in front of each disk](disk-queue.md)
 - [The entropy source](entropy.md)
+- [Exposed shares are counted by generation](exposure-by-generation.md)
 - [Extents on a share server](extent-store.md)
 - [The writer of extents](extent-writer.md)
 - [Repair on a link with a queue for each host](fair-links.md)
@@ -33,6 +36,7 @@
 - [The S3 gateway](gateway.md)
 - [Certificates, revocation and CA rotation](identity.md)
 - [The share index as a cache](index-as-cache.md)
+- [Puts wait for new voters without a timer](joins-without-a-timer.md)
 - [The matrix kernel](kernel.md)
 - [Key pads in one direction](key-pads.md)
 - [Key relays](key-relays.md)
@@ -70,11 +74,13 @@
 - [Repair as a scavenger](repair-throttle.md)
 - [The cost of a small write, a part and a range](request-costs.md)
 - [The restart gate and leaderless reads](restart-gate.md)
+- [A renamed file outlasts a restore](restore-of-renames.md)
 - [Restoring the catalog](restore.md)
 - [A rolled-back group, earlier acknowledgements and diverged replicas](rolled-back-group.md)
 - [The fullest server decides every move](room-for-moves.md)
 - [The scrub reports, and a client decides](scrub-findings.md)
 - [The secrecy audit](secrecy-audit.md)
+- [Which servers count](servers-that-count.md)
 - [The share format](share-format.md)
 - [31 million shares on a server](share-index.md)
 - [The share store](share-store.md)
@@ -96,5 +102,6 @@
 - [Continuing a listing of versions after a delete](version-listing.md)
 - [Versioning, purge and the audit of denials](versioning.md)
 - [Voters of a dead zone, and recovery without a backup](voter-replacement.md)
+- [The write rule at the acknowledgement](write-rule-at-acknowledgement.md)
 - [Write tokens](write-tokens.md)
 - [Reading past wrong shares](wrong-shares.md)

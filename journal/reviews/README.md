@@ -4,6 +4,7 @@
 - [The baseline](baseline.md)
 - [Measuring again after signed rows](benchmarks.md)
 - [Check of the catalog's lineage](catalog-lineage-check.md)
+- [Decisions on 36 contradictions in the manual of 0.5.0](contradictions.md)
 - [A second check of the takeover by a spare](dead-servers-proof.md)
 - [Figures that left the manual](earlier-figures.md)
 - [What earlier releases added and fixed](earlier-releases.md)
@@ -16,6 +17,7 @@
 - [Review of limited keys, locks and the changed tests](keys-and-locks-code.md)
 - [A second proof of repair with lanes](lanes-proof.md)
 - [Check of the main job, grants, purges and audit records](local-fixes-check.md)
+- [Check of the mount's second design](mount-design-check.md)
 - [Check of the comparison of moved shares](move-check.md)
 - [What separate machines showed](multi-site.md)
 - [Check of the design of the new formats](new-formats-check.md)
