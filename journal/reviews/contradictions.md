@@ -35,7 +35,7 @@ A model listed the contradictions, and another settled them by reading the code 
 | 29 | bcftools 1.16 passes | s3.md says that it hides failures, and that no later version has been run. |
 | 30 | Which servers a write awaits after a restore | Three fifths of the keepers. catalog.md says so beside the blocked buckets. |
 | 31 | A delete needs 39 servers | Still true (`markDelete`). catalog.md has it. |
-| 32 | A prefix grant covers later versions | Clients of 0.4.0 cannot connect. labs.md has the step after a restore. |
+| 32 | A prefix grant covers later versions | Clients of 0.4.0 cannot connect. labs.md has the step after a restore. A refused renamed file is a known issue. |
 | 33 | A reset within 1 s or 2 s | 2 s: one for the file's reload, and one for the check. s3.md is corrected. |
 | 34 | Limits only for 512 MB | They are proportional, except for the connections. s3.md says so. |
 | 35 | The larger error patterns | code.md has the figures, from [the journal](../decisions/wrong-shares.md). |
