@@ -89,7 +89,7 @@ func (h *harness) requireNoSegments() {
 	h.Helper()
 	h.advanceClock(testRetention)
 	h.advanceClock(testRetention)
-	for _, table := range []byte{schema.TableSegment, schema.TableIndex, schema.TablePart, schema.TableStream, schema.TableRetired} {
+	for _, table := range []byte{schema.TableSegment, schema.TableIndex, schema.TablePart, schema.TableStream, schema.TableStreamBytes, schema.TableRetired} {
 		require.Zero(h, h.countRecords(table), "table %c", table)
 	}
 	require.Equal(h, &catalog.Usage{Lab: "lab", QuotaBytes: h.GetUsage("lab").QuotaBytes}, h.GetUsage("lab"))
@@ -376,27 +376,78 @@ func TestRefusedRowsOfARegisteredExtentAreCharged(t *testing.T) {
 	require.Zero(t, h.GetUsage("lab").UploadBytes)
 }
 
-func TestStreamsCountForTheQuota(t *testing.T) {
+// A stream of 11 rows counts 10, because one row of each extent is padding.
+func TestStreamsAreLimitedToTwiceTheQuota(t *testing.T) {
 	h := newHarness(t)
-	h.setLabQuota(15 * extentRowSize)
+	h.setLabQuota(11 * extentRowSize)
 	first := h.newStream("first", 11)
+	second := h.newStream("second", 11)
 	h.requireCode(errcode.OK, first.makeExtension())
-	h.requireCode(errcode.Quota, h.newStream("second", 11).makeExtension())
+	h.requireCode(errcode.OK, second.makeExtension())
+	h.requireCode(errcode.Quota, h.newStream("third", 4).makeExtension())
 
-	refused := h.newStream("refused", 2)
+	refused := h.newStream("refused", 3)
 	h.requireCode(errcode.OK, refused.makeExtension())
-	refused.RowCount = 11
+	refused.RowCount++
 	h.requireCode(errcode.Quota, refused.makeExtension())
 	h.advanceClock(time.Nanosecond)
 	require.Equal(t, catalog.ShareDead, h.getExtentStatement(refused).State)
 
 	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, first))
-	require.Zero(t, h.GetUsage("lab").UploadBytes)
-	// An overwrite needs no room beside the version that it replaces.
+	h.requireCode(errcode.Quota, h.makeStreamCommit(11*extentRowSize, second))
+	require.Zero(t, h.countRecords(schema.TableStreamBytes))
+	// An overwrite needs no quota beside the version that it replaces.
 	overwrite := h.newStream("first", 11)
 	h.requireCode(errcode.OK, overwrite.makeExtension())
 	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, overwrite))
 	require.EqualValues(t, 11*extentRowSize, h.GetUsage("lab").ObjectBytes)
+}
+
+func TestOverwritingStreamsCountForTheLimit(t *testing.T) {
+	h := newHarness(t)
+	h.setLabQuota(11 * extentRowSize)
+	stored := h.newStream("key", 11)
+	h.requireCode(errcode.OK, stored.makeExtension())
+	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, stored))
+	h.requireCode(errcode.OK, h.newStream("key", 11).makeExtension())
+	h.requireCode(errcode.OK, h.newStream("key", 11).makeExtension())
+	h.requireCode(errcode.Quota, h.newStream("key", 11).makeExtension())
+}
+
+func TestRewriteOfAKeptVersionNeedsNoQuota(t *testing.T) {
+	h := newHarness(t)
+	h.keepVersionsFor(time.Hour)
+	stored := h.newStream("key", 11)
+	h.requireCode(errcode.OK, stored.makeExtension())
+	kept := h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, stored)).Version.ID
+	h.requireCode(errcode.OK, makeCommit("key", h.newSegment(1)))
+	h.setLabQuota(1)
+	rewrite := h.newStream("key", 11)
+	h.requireCode(errcode.OK, rewrite.makeExtension())
+	commit := h.makeStreamCommit(11*extentRowSize, rewrite)
+	commit.Commit.Condition = catalog.Condition{IfMatch: &kept, IsRewrite: true}
+	h.requireCode(errcode.OK, commit)
+}
+
+func TestKilledPutsDoNotBlockTheirRepetition(t *testing.T) {
+	h := newHarness(t)
+	h.setLabQuota(11 * extentRowSize)
+	startStream := func(key string, expected errcode.Code) *testExtent {
+		stream := h.newStream(key, 11)
+		stream.WriterTimeout = time.Hour
+		h.requireCode(expected, stream.makeExtension())
+		return stream
+	}
+	killed := startStream("key", errcode.OK)
+	startStream("key", errcode.OK)
+	startStream("key", errcode.Quota)
+	h.advanceClock(testRetention / 2)
+	startStream("other", errcode.Quota)
+	repeated := startStream("key", errcode.OK)
+	startStream("key", errcode.OK)
+	h.requireCode(errcode.OK, h.makeStreamCommit(11*extentRowSize, repeated))
+	h.advanceClock(time.Nanosecond)
+	require.Equal(t, catalog.ShareDead, h.getExtentStatement(killed).State)
 }
 
 func TestStreamsCountForTheLimitOnUploads(t *testing.T) {

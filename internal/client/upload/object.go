@@ -117,7 +117,7 @@ func (w *extentWriter) repeatStream(ctx context.Context, in *input, request Obje
 	request.Hash = nil
 	request.SizeHint = part.GetSize()
 	if in.seeker != nil {
-		// The new stream must not count for the quota beside this one.
+		// The new stream must not count for its lab's limit beside this one.
 		abortContext, cancel := context.WithTimeoutCause(ctx, u.Timeout, transfer.ErrTimeout)
 		defer cancel()
 		if err := u.catalog.AbortUpload(abortContext, upload); err != nil {

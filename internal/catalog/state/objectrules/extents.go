@@ -3,9 +3,9 @@ package objectrules
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -73,7 +73,7 @@ func (t *Rules) registerExtent(request *catalog.ExtendUploadRequest, id segment.
 			if err := checkUploadCount(bucket); err != nil {
 				return err
 			}
-			upload.Account = &schema.StreamAccount{FreeBytes: t.computeOverwriteCredit(reference, descriptor.Writer), WriterTimeout: request.WriterTimeout}
+			upload.Account = &schema.StreamAccount{WriterTimeout: request.WriterTimeout}
 		}
 	case err != nil:
 		return err
@@ -96,33 +96,8 @@ func (t *Rules) registerExtent(request *catalog.ExtendUploadRequest, id segment.
 	return nil
 }
 
-// maxCreditedStreamCount is the number of streams of one key that get the credit for its overwrite. A writer's retry overlaps its earlier stream.
-const maxCreditedStreamCount = 4
-
-// computeOverwriteCredit returns the charge of lab for the version that a new stream will replace, so that a lab at its quota can still
-// overwrite and rewrite its files. The commit checks whether that version is freed.
-func (t *Rules) computeOverwriteCredit(stream *catalog.UploadReference, lab string) (creditBytes int64) {
-	current := t.FindObject(stream.Bucket, stream.Key)
-	if current == nil {
-		return 0
-	}
-	prefix := schema.MakeNamePrefix(schema.TableStream, stream.Bucket, stream.Key)
-	streamCount := 0
-	for range queries.ScanRecords[schema.UploadRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-		streamCount++
-		if streamCount == maxCreditedStreamCount {
-			return 0
-		}
-	}
-	for _, charge := range current.Charges {
-		if charge.Lab == lab {
-			creditBytes += charge.Bytes
-		}
-	}
-	return creditBytes
-}
-
-// applyExtension changes nothing if it returns an error, except for the quota of a registered extent. registered is nil for a new extent.
+// applyExtension changes nothing if it returns an error, except for the quota of a registered extent and for the streams that
+// checkStreamLimit ends. registered is nil for a new extent.
 func (t *Rules) applyExtension(
 	request *catalog.ExtendUploadRequest, bucket *schema.BucketRecord, upload *schema.UploadRecord, id segment.ID, registered *schema.SegmentRecord,
 ) error {
@@ -182,18 +157,17 @@ func (e *extension) storeRows(written *catalog.WrittenSegment) error {
 	return nil
 }
 
-// extendStream charges the added rows until the stream ends. A refusal for the quota ends it, which also erases the refused rows.
+// extendStream counts the added rows until the stream ends. A refusal for its lab's limit ends it, which also erases the refused rows.
 func (e *extension) extendStream(bucket *schema.BucketRecord, written *catalog.WrittenSegment, isNewExtent bool) error {
 	stream := e.upload
-	charge := schema.Charge{Lab: stream.Upload.Writer}
-	if account := stream.Account; account != nil {
-		if isNewExtent {
-			account.FreeBytes += e.addedBytes / e.request.RowCount
-		}
-		charge.Bytes = max(0, e.addedBytes-account.FreeBytes)
-		account.FreeBytes = max(0, account.FreeBytes-e.addedBytes)
+	var countedBytes int64
+	if stream.Account != nil {
+		countedBytes = e.addedBytes
 	}
-	if err := e.checkQuota(charge, nil); err != nil {
+	if isNewExtent && countedBytes > 0 {
+		countedBytes -= e.addedBytes / e.request.RowCount
+	}
+	if err := e.checkStreamLimit(bucket, stream, countedBytes); err != nil {
 		if !isNewExtent {
 			e.discardStream(bucket, stream)
 		}
@@ -202,8 +176,9 @@ func (e *extension) extendStream(bucket *schema.BucketRecord, written *catalog.W
 	if err := e.storeRows(written); err != nil {
 		return err
 	}
-	if charge.Bytes > 0 {
-		e.countPart(stream, &schema.PartRecord{Charge: charge}, +1)
+	if countedBytes > 0 {
+		stream.Account.StoredBytes += countedBytes
+		e.countStreamBytes(stream.Upload.Writer, countedBytes)
 	}
 	e.storeRenewedStream(stream)
 	return nil
@@ -281,23 +256,24 @@ func (t *Rules) getStream(reference *catalog.UploadReference) (*schema.UploadRec
 }
 
 func (t *Rules) storeRenewedStream(stream *schema.UploadRecord) {
-	lifetime := t.Config.Timing.GetAbandonTimeout()
-	if stream.Account != nil {
-		lifetime = t.Config.Timing.GetStreamLifetime(stream.Account.WriterTimeout)
-	}
-	stream.Stream.ExpiresAt = t.Counters.Clock + lifetime
+	stream.Stream.ExpiresAt = t.Counters.Clock + t.getStreamLifetime(stream)
 	t.StoreRecord(stream.MakeKey(), stream)
 }
 
-// removeStream removes the record and the charges of a stream, and leaves its extents. It may store bucket.
+func (t *Rules) getStreamLifetime(stream *schema.UploadRecord) time.Duration {
+	if stream.Account == nil {
+		return t.Config.Timing.GetAbandonTimeout()
+	}
+	return t.Config.Timing.GetStreamLifetime(stream.Account.WriterTimeout)
+}
+
+// removeStream removes the record of a stream and subtracts it from the counters. It leaves the extents, and may store bucket.
 func (t *Rules) removeStream(bucket *schema.BucketRecord, stream *schema.UploadRecord) {
 	t.DeleteRecord(stream.MakeKey())
 	if stream.Account == nil {
 		return
 	}
-	for _, charge := range stream.Charges {
-		t.countUploadBytes(charge.Lab, -charge.Bytes)
-	}
+	t.countStreamBytes(stream.Upload.Writer, -stream.Account.StoredBytes)
 	bucket.StreamCount--
 	t.storeBucket(bucket)
 }

@@ -57,11 +57,7 @@ func (t *Rules) applyCommit(request *catalog.CommitRequest) error {
 	if previous != nil && (isRewrite(request.Condition) || !isKept(bucket, previous)) {
 		replacedCharges = slices.Concat(replacedCharges, previous.Charges)
 	}
-	var streamBytes int64
-	if stream != nil && len(stream.Charges) > 0 {
-		streamBytes = stream.Charges[0].Bytes
-	}
-	if err := t.checkQuotaExcluding(streamBytes, object.Charges[0], replacedCharges); err != nil {
+	if err := t.checkQuota(object.Charges[0], replacedCharges); err != nil {
 		return err
 	}
 	if err := t.checkSourcesDurable(request.Key, previous); err != nil {

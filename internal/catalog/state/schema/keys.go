@@ -36,6 +36,7 @@ const (
 	TableSegment          = 's' // segment ID -> SegmentRecord
 	TableUpload           = 'u' // bucket, 0, shifted key, 0, upload ID -> UploadRecord
 	TableStream           = 'J' // like TableUpload, for the uploads of streams
+	TableStreamBytes      = 130 // lab -> the sum of StreamAccount.StoredBytes over its streams, unless that is 0
 	TableCertificate      = 't' // subject -> catalog.PublishedCertificate
 	TableBlockedBucket    = 'B' // bucket, or AllBuckets -> true
 	TableDeadLogBounds    = 'D' // group -> DeadLogBounds

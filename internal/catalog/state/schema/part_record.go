@@ -45,10 +45,10 @@ type StreamRecord struct {
 	ExpiresAt time.Duration
 }
 
-// StreamAccount is what a stream needs to obey the quota and the limit on uploads, and to outlast an outage of its writer.
+// StreamAccount is what a stream needs to obey the limits on streams and uploads, and to outlast an outage of its writer.
 type StreamAccount struct {
-	// FreeBytes is how much the stream may grow without a charge: the size of the version that it will replace, and the padding of its extents.
-	FreeBytes int64 `cbor:"1,keyasint,omitempty"`
+	// StoredBytes is the payload of the committed rows, less a row of padding for each extent.
+	StoredBytes int64 `cbor:"1,keyasint,omitempty"`
 	// WriterTimeout is that of catalog.ExtendUploadRequest.
 	WriterTimeout time.Duration `cbor:"2,keyasint,omitempty"`
 }
