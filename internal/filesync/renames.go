@@ -12,6 +12,10 @@ import (
 // maxRenameRoundCount ends the pursuit of a file that is renamed again before each visit.
 const maxRenameRoundCount = 100
 
+// VersionVisitor applies a command to a version. It returns coset.ErrNotFound if that is gone. isHandled means that the command needs
+// no further visit if the change log shows that this version was renamed, at whatever time.
+type VersionVisitor func(context.Context, coset.ObjectInfo) (isHandled bool, err error)
+
 // RenameTracker lets a recursive command reach the files that are renamed within its prefix while it runs. Their new keys may precede the
 // listing's cursor, or be in a page that it has already read.
 //
@@ -21,21 +25,18 @@ type RenameTracker struct {
 	client         *coset.Client
 	transfer       *TreeTransfer
 	bucket, prefix string
-	// visit handles one version. It returns coset.ErrNotFound if that is gone.
-	visit  func(context.Context, coset.ObjectInfo) error
-	cursor coset.Cursor
+	visit          VersionVisitor
+	cursor         coset.Cursor
 	// written holds the last write of each key that has a version from after the start.
 	written map[string]coset.Change
 
 	mutex sync.Mutex
-	// isHandled has each version that was visited, and is false for one that was gone.
+	// isHandled has the result of each visit, and is false for a version that was gone.
 	isHandled map[coset.VersionID]bool
 }
 
 // NewRenameTracker must precede the command's listing of prefix.
-func NewRenameTracker(
-	client *coset.Client, transfer *TreeTransfer, bucket, prefix string, visit func(context.Context, coset.ObjectInfo) error,
-) (*RenameTracker, error) {
+func NewRenameTracker(client *coset.Client, transfer *TreeTransfer, bucket, prefix string, visit VersionVisitor) (*RenameTracker, error) {
 	page, err := client.ListChanges(transfer.Ctx, bucket, prefix, "")
 	if err != nil {
 		return nil, err
@@ -49,11 +50,11 @@ func NewRenameTracker(
 // StartVisit is TreeTransfer.StartFile for the visit of a version.
 func (t *RenameTracker) StartVisit(version coset.ObjectInfo) error {
 	return t.transfer.StartFile(version.Size, func(ctx context.Context) error {
-		err := t.visit(ctx, version)
+		isHandled, err := t.visit(ctx, version)
 		isGone := errors.Is(err, coset.ErrNotFound)
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.isHandled[version.Version] = !isGone
+		t.isHandled[version.Version] = isHandled && !isGone
 		if isGone {
 			return nil
 		}

@@ -33,10 +33,10 @@ func TestTrackerVisitsFilesUnderTheirNewKeys(t *testing.T) {
 		var mutex sync.Mutex
 		var visitedKeys []string
 		transfer := NewTreeTransfer(t.Context(), io.Discard)
-		tracker, err := NewRenameTracker(client, transfer, clustertest.Bucket, "run/", func(ctx context.Context, version coset.ObjectInfo) error {
+		tracker, err := NewRenameTracker(client, transfer, clustertest.Bucket, "run/", func(ctx context.Context, version coset.ObjectInfo) (bool, error) {
 			if version.Key == "run/second" {
 				if err := renameKey("run/second", "run/third"); err != nil {
-					return err
+					return false, err
 				}
 			}
 			_, err := client.Stat(ctx, version.Bucket, version.Key)
@@ -45,7 +45,7 @@ func TestTrackerVisitsFilesUnderTheirNewKeys(t *testing.T) {
 			if err == nil {
 				visitedKeys = append(visitedKeys, version.Key)
 			}
-			return err
+			return true, err
 		})
 		require.NoError(t, err)
 		require.NoError(t, renameKey("run/listed", "run/second"))

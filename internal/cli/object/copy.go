@@ -50,16 +50,18 @@ func (c *copier) newCommand(flags *base.Flags, summary string) *cobra.Command {
 			if destination.Key == destination.GetDirectoryPrefix() {
 				destination.Key += path.Base(source.Key)
 			}
-			return c.copyObject(command.Context(), source, destination)
+			_, err := c.copyObject(command.Context(), source, destination)
+			return err
 		}),
 	}
 	command.Flags().BoolVarP(&c.isRecursive, "recursive", "r", false, "take every key under the source")
 	return command
 }
 
-func (c *copier) copyObject(ctx context.Context, source, destination objectpath.Path) error {
+// copyObject returns the version of source that it has copied.
+func (c *copier) copyObject(ctx context.Context, source, destination objectpath.Path) (coset.VersionID, error) {
 	if source == destination {
-		return errcode.New(errcode.Invalid, "%s is both the source and the destination", source)
+		return coset.VersionID{}, errcode.New(errcode.Invalid, "%s is both the source and the destination", source)
 	}
 	object, err := c.client.OpenObject(ctx, source.Bucket, source.Key)
 	if err == nil {
@@ -67,9 +69,18 @@ func (c *copier) copyObject(ctx context.Context, source, destination objectpath.
 		_, err = c.client.Copy(ctx, object, destination.Bucket, destination.Key, coset.CopyOptions{Move: c.isMove})
 	}
 	if err != nil {
-		return fmt.Errorf("%s %s to %s: %w", c.name, source, destination, err)
+		return coset.VersionID{}, fmt.Errorf("%s %s to %s: %w", c.name, source, destination, err)
 	}
-	return nil
+	return object.GetInfo().Version, nil
+}
+
+// newTreeVisitor returns a visitor that copies the current version of a key. If that is not the listed one, the listed one may have been renamed.
+func (c *copier) newTreeVisitor(source, destination objectpath.Path) filesync.VersionVisitor {
+	return func(ctx context.Context, listed coset.ObjectInfo) (bool, error) {
+		key := destination.GetDirectoryPrefix() + strings.TrimPrefix(listed.Key, source.GetDirectoryPrefix())
+		copied, err := c.copyObject(ctx, objectpath.Path{Bucket: source.Bucket, Key: listed.Key}, objectpath.Path{Bucket: destination.Bucket, Key: key})
+		return copied == listed.Version, err
+	}
 }
 
 // startTree refuses trees of which one contains the other. Their listing would meet its own copies, or a copy replace a later source.
@@ -78,9 +89,7 @@ func (c *copier) startTree(transfer *filesync.TreeTransfer, source, destination 
 	if source.Bucket == destination.Bucket && (strings.HasPrefix(from, to) || strings.HasPrefix(to, from)) {
 		return errcode.New(errcode.Invalid, "one of %s and %s contains the other; use a third name in between", source, destination)
 	}
-	tracker, err := filesync.NewRenameTracker(c.client, transfer, source.Bucket, from, func(ctx context.Context, object coset.ObjectInfo) error {
-		return c.copyObject(ctx, objectpath.Path{Bucket: source.Bucket, Key: object.Key}, objectpath.Path{Bucket: destination.Bucket, Key: to + object.Key[len(from):]})
-	})
+	tracker, err := filesync.NewRenameTracker(c.client, transfer, source.Bucket, from, c.newTreeVisitor(source, destination))
 	if err != nil {
 		return err
 	}

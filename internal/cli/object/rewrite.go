@@ -79,7 +79,9 @@ func (r *rewriter) openJournal(command *cobra.Command, path objectpath.Path) {
 	}
 }
 
-func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo) error {
+// rewriteVersion is a filesync.VersionVisitor. A rewrite gives a new ID, so a rename of the old ID has preceded it. The renamed file then
+// still has the old shares, and the rewrite has reached only the version that a versioned bucket has kept.
+func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo) (isHandled bool, err error) {
 	options := r.options
 	options.Version = version.Version
 	rewritten, isRewritten, err := r.client.Rewrite(ctx, version.Bucket, version.Key, options)
@@ -90,13 +92,13 @@ func (r *rewriter) rewriteVersion(ctx context.Context, version coset.ObjectInfo)
 	if r.isRecursive && (errors.Is(err, coset.ErrNotFound) || errors.Is(err, coset.ErrPrecondition)) {
 		// The version was destroyed or renamed since the listing.
 		if _, statErr := r.client.StatVersion(ctx, version.Bucket, version.Key, version.Version); errors.Is(statErr, coset.ErrNotFound) {
-			return statErr
+			return false, statErr
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("rewrite version %s of %s: %w", version.Version, objectpath.Path{Bucket: version.Bucket, Key: version.Key}, err)
+		return false, fmt.Errorf("rewrite version %s of %s: %w", version.Version, objectpath.Path{Bucket: version.Bucket, Key: version.Key}, err)
 	}
-	return nil
+	return !isRewritten, nil
 }
 
 // startVersions starts a key's rewrites only after its last version is listed, because they change the IDs at which pages continue.
@@ -127,7 +129,7 @@ func (r *rewriter) startVersions(transfer *filesync.TreeTransfer, path objectpat
 			case r.isRecursive:
 				err = tracker.StartVisit(version.ObjectInfo)
 			default:
-				err = r.rewriteVersion(transfer.Ctx, version.ObjectInfo)
+				_, err = r.rewriteVersion(transfer.Ctx, version.ObjectInfo)
 			}
 		}
 		if err != nil {
