@@ -20,6 +20,7 @@ import (
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/buffer"
+	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/coding/entropy"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -114,9 +115,13 @@ func (b *testbed) compareFiles(workload func(client *coset.Client, contents []by
 	return result
 }
 
-// removeUploadTime returns the random part of an upload ID, which follows 7 bytes with the time. It returns other values unchanged.
+// removeUploadTime returns the random part of an upload ID, which follows 7 bytes with the time and may precede a fixed suffix.
+// It returns other values unchanged.
 func removeUploadTime(value string) string {
 	if len(value) == 16 && time.Since(time.UnixMicro(int64(binary.BigEndian.Uint64([]byte(value))>>8))).Abs() < time.Hour {
+		if upload.IsTaggedUploadID([16]byte([]byte(value))) {
+			return value[7:13]
+		}
 		return value[7:]
 	}
 	return value

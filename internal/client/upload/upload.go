@@ -21,10 +21,20 @@ const (
 )
 
 // NewUploadID draws an ID. It starts with the time in microseconds, so that the uploads of one key are listed in the order of their creation.
-func NewUploadID() (id [16]byte) {
+func NewUploadID() [16]byte {
+	for {
+		if id := drawUploadID(""); !IsTaggedUploadID(id) {
+			return id
+		}
+	}
+}
+
+// drawUploadID returns the time, random bytes and suffix.
+func drawUploadID(suffix string) (id [16]byte) {
 	binary.BigEndian.PutUint64(id[:], uint64(time.Now().UnixMicro())<<8)
-	rand.Read(id[uploadTimeSize:])
-	id[len(id)-1] &^= 1 // The last byte of taggedUploadSuffix is odd.
+	suffixOffset := len(id) - len(suffix)
+	rand.Read(id[uploadTimeSize:suffixOffset])
+	copy(id[suffixOffset:], suffix)
 	return id
 }
 
@@ -32,11 +42,7 @@ func NewUploadID() (id [16]byte) {
 const taggedUploadSuffix = "tag"
 
 // NewTaggedUploadID is NewUploadID for an upload with tags.
-func NewTaggedUploadID() [16]byte {
-	id := NewUploadID()
-	copy(id[len(id)-len(taggedUploadSuffix):], taggedUploadSuffix)
-	return id
-}
+func NewTaggedUploadID() [16]byte { return drawUploadID(taggedUploadSuffix) }
 
 // IsTaggedUploadID reports whether id is a result of NewTaggedUploadID.
 func IsTaggedUploadID(id [16]byte) bool { return bytes.HasSuffix(id[:], []byte(taggedUploadSuffix)) }
