@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/client/upload"
 	"github.com/tinmoor/coset/internal/coding/segment"
@@ -27,6 +28,7 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 		return ObjectInfo{}, err
 	}
 	var summary *catalog.VersionSummary
+	isDegraded := false
 	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {
 		if options.prepareCommit != nil {
 			if options.Conditions, options.Tags, err = options.prepareCommit(ctx); err != nil {
@@ -39,7 +41,12 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 			ctx, cancel = context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
 			defer cancel()
 		}
-		summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
+		isDegraded = false
+		commitContext := catalogclient.WithDegradedCommits(ctx, func() bool {
+			isDegraded = options.rewriteDimension == 0 && c.canRewriteOwnPut(ctx, bucket)
+			return isDegraded
+		})
+		summary, err = c.commitVersion(commitContext, request, options.Conditions, options.Tags, options.StartedAt)
 		return err
 	}}
 	if c.CanRead(bucket) {
@@ -55,7 +62,11 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 	if err != nil {
 		return ObjectInfo{}, err
 	}
-	return newObjectInfo(bucket, key, *summary), nil
+	info := newObjectInfo(bucket, key, *summary)
+	if isDegraded {
+		return c.rewriteDegradedPut(ctx, info)
+	}
+	return info, nil
 }
 
 // KeyVersion names a version of a key.

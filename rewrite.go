@@ -69,6 +69,47 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 	return info, err == nil, err
 }
 
+// canRewriteOwnPut reports whether this client can read a new version in bucket back, and replace it without leaving a kept one.
+func (c *Client) canRewriteOwnPut(ctx context.Context, bucket string) bool {
+	if !c.CanRead(bucket) {
+		return false
+	}
+	info, err := c.StatBucket(ctx, bucket)
+	return err == nil && !info.WriteOnce && info.Versioning == Unversioned
+}
+
+// rewriteDegradedPut finishes a put whose servers were lost between its commit and the reply. It encodes the committed version again,
+// at the dimension that the remaining servers allow. A version that another write has replaced meanwhile needs no margin.
+func (c *Client) rewriteDegradedPut(ctx context.Context, committed ObjectInfo) (ObjectInfo, error) {
+	info, err := c.encodeAtAnyDimension(ctx, committed)
+	if err == nil {
+		return info, nil
+	}
+	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) {
+		current, statErr := c.Stat(ctx, committed.Bucket, committed.Key)
+		if errors.Is(statErr, ErrNotFound) || statErr == nil && current.Version != committed.Version {
+			return committed, nil
+		}
+	}
+	return ObjectInfo{}, errcode.New(errcode.OutcomeUnknown,
+		"version %s is committed, but servers were lost before its acknowledgement, and it could not be stored again: %v", committed.Version, err)
+}
+
+func (c *Client) encodeAtAnyDimension(ctx context.Context, info ObjectInfo) (ObjectInfo, error) {
+	object, err := c.OpenVersion(ctx, info.Bucket, info.Key, LookupOptions{Version: info.Version})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	defer object.Close()
+	tags, err := object.ReadTags(ctx)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	minDimension := slices.Min(c.cluster.Credentials.GetConfig().ListWriteDimensions())
+	conditions := Conditions{IfMatch: info.Version, rewriteDimension: minDimension, sourceTags: object.info.TagsID}
+	return c.encodeAgain(ctx, object, info.Bucket, info.Key, nil, tags, conditions)
+}
+
 // rewriteReducedTags is Rewrite for a version whose other segments have the full dimension. It keeps the version's ID.
 func (c *Client) rewriteReducedTags(ctx context.Context, object *Object, dimension int) (info ObjectInfo, isRewritten bool, err error) {
 	info, record := object.info, object.record

@@ -11,7 +11,7 @@ var independentMutants = map[string]mutant{
 		"return s.hashNode(number, secret, []byte{byte(server.Group), byte(server.Group >> 8), server.Slot})", "return treeNode(secret)")),
 	"an upload ID hashes the metadata": newMutant("TestCluster/other_bytes", `Should be empty`, slices.Concat(
 		newEdit("multipart.go", `"hash"`, "\"crypto/sha256\"\n\"fmt\"\n\"hash\""),
-		newEdit("multipart.go", "ID: upload.NewUploadID()}\n", "ID: upload.NewUploadID()}\nclear(upload.ID[7:])\n"+
+		newEdit("multipart.go", "Key: key, ID: id}\n", "Key: key, ID: id}\nclear(upload.ID[7:])\n"+
 			"digest := sha256.Sum256(fmt.Append(nil, upload, metadata))\ncopy(upload.ID[7:], digest[:])\n"))),
 	"a refused request logs its MD5": newMutant("TestGatewayLogsAndMetrics", `Should be empty`, newEdit("internal/gateway/gateway.go",
 		`r.getAccessRecord(), getErrorName(err),`,

@@ -3,6 +3,7 @@ package durability
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -153,6 +154,36 @@ func TestSmallPutDoesNotCountServersThatWereLostBeforeItsCommit(t *testing.T) {
 		running.Wait()
 		require.NoError(f.t, w.err)
 		f.checkAcknowledgedWrites([]*write{w}, lossAfterGroup)
+	})
+}
+
+// The voters' slow disks keep some of the puts between their proposal and their reply until the group is lost.
+func TestPutsAtTheirCommitSurviveTheLossOfAGroup(t *testing.T) {
+	t.Parallel()
+	runWithFixture(t, clustertest.Options{}, func(f *fixture) {
+		client := f.openClient("genomes:read+write")
+		clienttest.PutData(f.t, client, "connect", nil)
+		f.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, PathContains: "/catalog", Delay: 200 * time.Millisecond}, clustertest.AllServers)
+		var writes []*write
+		var running sync.WaitGroup
+		for index := range 4 {
+			w := &write{fixture: f, bucket: bucket, key: fmt.Sprint("key", index), data: []byte(fmt.Sprint("reads", index))}
+			writes = append(writes, w)
+			options := coset.PutOptions{}
+			if index%2 == 1 {
+				options.Tags = coset.Tags{"patient": "17"}
+			}
+			running.Go(func() { _, w.err = client.Put(f.t.Context(), bucket, w.key, bytes.NewReader(w.data), options) })
+		}
+		time.Sleep(100 * time.Millisecond)
+		f.Wipe("g01")
+		f.SetDiskFault(memdisk.Fault{}, clustertest.AllServers)
+		running.Wait()
+		for _, w := range writes {
+			require.NoError(f.t, w.err, w.key)
+		}
+		require.Positive(f.t, client.GetStatistics().FetchedBytes, "no put has read its version back")
+		f.checkAcknowledgedWrites(writes, lossAfterGroup)
 	})
 }
 

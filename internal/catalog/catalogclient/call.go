@@ -64,6 +64,8 @@ type call[Request, Value any] struct {
 	// isStoredResult, if set, reports whether a value is the outcome of every attempt of a mutation. Any other value or
 	// refusal is that of one attempt, so the call then waits for the others that it has sent.
 	isStoredResult func(*Value) bool
+	// isFinalError, if set, reports whether the error of an attempt ends the call, although it is no answer.
+	isFinalError func(error) bool
 	// query, if set, collects the answers of several voters, and the call ends when it has decided.
 	query *confirmedQuery[Value]
 	// executors holds the server that answered each earlier run of this call. A further run asks another one.
@@ -267,7 +269,7 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 	if result.err != nil {
 		if result.isAnswer() && c.query != nil {
 			return c.addAnswer(result)
-		} else if result.isAnswer() {
+		} else if result.isAnswer() || c.isFinalError != nil && c.isFinalError(result.err) {
 			return true, result.err
 		}
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server {

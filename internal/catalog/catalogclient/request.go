@@ -87,10 +87,19 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mu
 	if err := attachTicket(ctx, call, c.getTicket()); err != nil {
 		return nil, err
 	}
+	isDegradedCommitAccepted := false
+	if accept, isSet := ctx.Value(degradedCommitKey{}).(func() bool); isSet && mutation.Commit != nil {
+		call.isFinalError = func(err error) bool {
+			isDegradedCommitAccepted = errors.Is(err, errcode.ErrOutcomeUnknown) && catalog.IsDegradedSourcesError(err) && accept()
+			return isDegradedCommitAccepted
+		}
+	}
 	early := c.startEarlyConfirmation(ctx, mutation)
 	for {
 		reply, err := sendMutation(ctx, call)
 		switch {
+		case isDegradedCommitAccepted:
+			return c.fetchStoredResult(ctx, mutation, err)
 		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:
 			return reply, err
 		case errors.Is(err, errcode.ErrPermission) || errors.Is(err, errcode.ErrInvalid) || err != nil && !isRefusal(err):
@@ -118,6 +127,24 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mu
 		}
 		call.isAmbiguous = true // The result may have been dropped with its upload epoch.
 	}
+}
+
+type degradedCommitKey struct{}
+
+// WithDegradedCommits returns a context for a Commit whose caller can store its version again. If servers are lost between the commit
+// and its reply, the leader withholds the reply until their repair. Commit then calls accept, and if that returns true, returns the
+// committed version at once, although it violates the write rule.
+func WithDegradedCommits(ctx context.Context, accept func() bool) context.Context {
+	return context.WithValue(ctx, degradedCommitKey{}, accept)
+}
+
+// fetchStoredResult returns the result of mutation on which two voters agree. Without one, the outcome is unknown because of cause.
+func (c *Client) fetchStoredResult(ctx context.Context, mutation *catalog.Mutation, cause error) (*catalog.Reply[catalog.MutationResult], error) {
+	stored, err := queryVoters(ctx, c, catalog.ResultEndpoint, mutation.GetResultReference(), findEqualValue[catalog.StoredResult])
+	if err != nil || stored.Result == nil {
+		return nil, newUnknownOutcomeError(cmp.Or(err, cause))
+	}
+	return &catalog.Reply[catalog.MutationResult]{Value: stored.Result}, nil
 }
 
 // sendMutation returns a reply that is the mutation's one outcome, or an error.
