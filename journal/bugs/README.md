@@ -16,6 +16,7 @@
 - [A write that resembled an earlier one got 200 and was not stored](catalog/false-repetition.md)
 - [fetch-lineage --force ended an upgrade beside running old voters](catalog/forced-lineage-diverges-voters.md)
 - [A full cluster replaced no dead voter](catalog/full-cluster-keeps-dead-voter.md)
+- [The loss of a group fails the puts that are at their commit](catalog/group-loss-fails-puts-at-their-commit.md)
 - [A power loss that destroyed a group plus 2 needed a confirmed recovery](catalog/group-loss-in-power-loss.md)
 - [An invited server was its own confirmation](catalog/invited-server-confirms-itself.md)
 - [Records of large grants blocked the audit log](catalog/large-audit-records.md)
@@ -56,6 +57,7 @@
 - [Voters diverged at the end of a temporary grant](catalog/state-machine-reads-clock.md)
 - [Status called the margin unknown after an election](catalog/status-after-election.md)
 - [`status` never found a catalog whose initial voters had lost power](catalog/status-misses-replaced-voters.md)
+- [The charge of a running stream refused valid puts, and its credit had no bound](catalog/stream-charges-refuse-valid-puts.md)
 - [Counts that a lab controls made single commands and queries long](catalog/unbounded-commands-and-queries.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
