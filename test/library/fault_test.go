@@ -3,6 +3,7 @@ package library
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -136,6 +137,18 @@ func TestLongStreamSurvivesLossOfGroup(t *testing.T) {
 		require.ErrorIs(t, err, coset.ErrUnavailable)
 		require.ErrorContains(t, err, "nothing was stored")
 		requireBudgetReleased(t, client)
+	})
+}
+
+func TestStreamThatIsStoredAgainIsHashedOnce(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		client, data, state := openClient(t, cluster, coset.Options{MemoryLimit: 2 << 20}), generateData(6_000_000, 3), md5.New()
+		input := io.MultiReader(newStream(data[:3_000_000]), callbackReader(func() { cluster.Stop("g02") }), newStream(data[3_000_000:]))
+		_, err := client.Put(t.Context(), bucket, "stream", input, coset.PutOptions{Hash: state})
+		require.NoError(t, err)
+		require.Equal(t, []int{40}, listSourceDimensions(t, cluster, "stream"))
+		require.Equal(t, md5.Sum(data), [md5.Size]byte(state.Sum(nil)))
 	})
 }
 

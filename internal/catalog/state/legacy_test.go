@@ -86,3 +86,17 @@ func TestEarlierLeaderDoesNotEnableFormat6(t *testing.T) {
 	h.applyCommand(commands.NewInitializeCommand(&commands.Initialization{ClusterID: 1, FormatVersion: 6}))
 	require.True(t, h.getMap().HasFormat6())
 }
+
+func TestConversionLeavesUninstalledGroupsOutOfTheArbiters(t *testing.T) {
+	h := newHarness(t)
+	cluster := h.GetCluster()
+	cluster.FormatVersion = 4
+	cluster.Map.CatalogFormat = 0
+	cluster.Map.Arbiters = nil
+	clear(cluster.Map.FindGroup(9).Servers)
+	h.setRecord(schema.ClusterKey, cluster)
+	batch := h.database.NewIndexedBatch()
+	require.NoError(t, ConvertLegacyState(batch, Conversion{FormerClusterID: cluster.ClusterID, ClusterID: cluster.ClusterID + 1}))
+	require.NoError(t, batch.Commit(pebble.NoSync))
+	require.Equal(t, h.config.ListGroupIDs()[:9], h.GetCluster().Map.Arbiters.Groups)
+}
