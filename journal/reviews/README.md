@@ -33,5 +33,6 @@
 - [The gateway against ceph/s3-tests](s3-tests.md)
 - [Review of the tests and promises changed between 790e806 and ea30a13](test-review-2.md)
 - [Review of the tests changed after 050e245a](test-review-3.md)
+- [Fourth review of changed tests, of two quorums, and of format 5 compatibility](test-review-4.md)
 - [Review of changed tests](test-review.md)
 - [Review of the upgrade, the migration and the arbiters](upgrade-and-arbiters-check.md)
