@@ -34,6 +34,7 @@ If two jobs append to a file on one mount, the close of either stores what both 
 A file above 8 MiB, or one that is stored already, is written in sequence. While a large file is being
 written, it cannot be renamed, and fails if another client's append comes first. An append uploads the
 whole file again. Modes and owners are not stored, and links fail. Locks apply to this mount only.
+A new file with O_APPEND cannot be renamed onto another one until it is stored.
 If two mounts create a file with O_EXCL, only the second close fails; use mkdir as a lock.
 
 A directory is renamed key by key, and its time also changes with the keys below its subdirectories.

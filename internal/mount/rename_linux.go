@@ -116,13 +116,20 @@ func (f *file) redirectDraft(key string, isExclusive bool) error {
 	switch {
 	case err != nil:
 		return err
-	case stored != nil && isExclusive:
+	case stored == nil:
+		// The draft still creates its key, so an append remains one.
+		f.draft.isConditional = f.draft.isConditional || isExclusive
+		return nil
+	case isExclusive:
 		return errExists
-	case stored != nil && s.isWriteOnce:
+	case s.isWriteOnce:
 		return errWriteOnce
+	case f.draft.isAppendOnly && f.draft.isContinued:
+		// As an overwrite, the draft would replace what other jobs append to key before it is published.
+		return errUploading
 	}
 	f.base = stored
-	f.draft.isConditional = isExclusive
+	f.draft.isConditional = false
 	f.draft.isContinued = false
 	f.draft.isAppendOnly = false
 	return nil
@@ -156,10 +163,30 @@ func (f *file) moveVersion(key string, isExclusive bool) error {
 func (s *fileSystem) findRename(d *directory) (prefix string, renamed <-chan struct{}) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.renamed != nil && strings.HasPrefix(d.prefix, s.renamedPrefix) {
-		return d.prefix, s.renamed
+	return d.prefix, s.getRenameChannel(d.prefix)
+}
+
+// getRenameChannel returns renamed if key is under the source or the destination of that rename, and otherwise nil. The caller holds mutex.
+func (s *fileSystem) getRenameChannel(key string) <-chan struct{} {
+	if strings.HasPrefix(key, s.renameSource) || strings.HasPrefix(key, s.renameDestination) {
+		return s.renamed
 	}
-	return d.prefix, nil
+	return nil
+}
+
+// lockAfterRename acquires mutex once no rename is moving a directory of the file. A write could start an upload, which cannot be moved.
+func (f *file) lockAfterRename() {
+	for {
+		f.mutex.Lock()
+		f.system.mutex.Lock()
+		renamed := f.system.getRenameChannel(f.key)
+		f.system.mutex.Unlock()
+		if renamed == nil {
+			return
+		}
+		f.mutex.Unlock()
+		<-renamed
+	}
 }
 
 // waitForPrefix returns the prefix of d once no rename is moving its keys.
@@ -208,7 +235,8 @@ func (s *fileSystem) moveDirectory(source, destination string) error {
 	// The changes that have begun must be in the listing.
 	s.changeMutex.Lock()
 	s.mutex.Lock()
-	s.renamedPrefix = source
+	s.renameSource = source
+	s.renameDestination = destination
 	s.renamed = done
 	s.mutex.Unlock()
 	s.changeMutex.Unlock()

@@ -64,9 +64,9 @@ type fileSystem struct {
 	drafts       map[*file]bool
 	// changingDirectories has those with a removalCount.
 	changingDirectories map[*directory]bool
-	// renamed, unless nil, is closed when the rename of the directory renamedPrefix has ended.
-	renamed       chan struct{}
-	renamedPrefix string
+	// renamed, unless nil, is closed when the rename of the directory renameSource to renameDestination has ended.
+	renamed                         chan struct{}
+	renameSource, renameDestination string
 	// outdatedVersions, lossCount and lastLostKey are what recordLoss has recorded.
 	outdatedVersions map[string]coset.ObjectInfo
 	lossCount        int
@@ -106,14 +106,17 @@ func statBucket(ctx context.Context, options Options) (coset.BucketInfo, error) 
 }
 
 // Serve mounts the file system and serves it until ctx ends or it is unmounted. Files that are still being written are then discarded.
-// It returns an error if a write was lost whose program may not have seen that.
+// The rename of a directory is completed first. Serve returns an error if a write was lost whose program may not have seen that.
 func Serve(ctx context.Context, options Options) (err error) {
 	if options.Directory, err = resolveDirectory(options.Directory); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	system, err := newFileSystem(ctx, options)
+	// Only during the start does the end of ctx cancel the client's calls directly.
+	callCtx, cancelCalls := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCalls()
+	stopCancellation := context.AfterFunc(ctx, cancelCalls)
+	system, err := newFileSystem(callCtx, options)
+	stopCancellation()
 	if err != nil {
 		return err
 	}
@@ -140,6 +143,10 @@ func Serve(ctx context.Context, options Options) (err error) {
 	select {
 	case <-unmounted:
 	case <-ctx.Done():
+		// A canceled rename would leave the keys of its directory under two names.
+		system.directoryRenameMutex.Lock()
+		cancelCalls()
+		system.directoryRenameMutex.Unlock()
 		if server.Unmount() != nil {
 			return errors.Join(system.detachMount(), system.endDrafts(false))
 		}

@@ -186,7 +186,7 @@ func (f *file) checkContinuation() error {
 // writeAt takes the flags of the write, which may differ from those of the open.
 func (w *writer) writeAt(data []byte, offset int64, threadID, flags uint32) error {
 	f := w.getFile()
-	f.mutex.Lock()
+	f.lockAfterRename()
 	defer f.mutex.Unlock()
 	if w.err != nil {
 		return w.err

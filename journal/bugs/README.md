@@ -155,8 +155,10 @@
 - [A write to a mount succeeded and was not stored](client/mount-hides-failed-writes.md)
 - [A mount published a fragment after a stat, a read or a bind mount](client/mount-loses-holder-with-its-path.md)
 - [`sendfile` on a mount returned a version cut to the size of another](client/mount-open-gets-wrong-inode.md)
+- [After a rename, a mount lost an append whose close had succeeded](client/mount-rename-loses-append.md)
 - [A rename on a mount lost keys, tags and the modification time](client/mount-rename-loses-keys-and-times.md)
 - [The mount's second design published fragments, lost logs and dated directories wrongly](client/mount-second-design-gaps.md)
+- [A mount split a directory that it was renaming, or restored its subdirectories](client/mount-splits-renamed-directory.md)
 - [An outage within the timeout ended a large put](client/outage-ends-stream.md)
 - [A read refused after a wrong move and another move (one case is open)](client/read-after-wrong-moves.md)
 - [Gets failed when 32 processes started on a 10 Mbit/s link](client/read-times-out-despite-progress.md)

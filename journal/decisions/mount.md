@@ -203,8 +203,8 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 - Modes are ignored, and sealed times are not shown. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
 - A file that is being written gives EBUSY on the same mount, not its previous version.
-- The rename of a directory is not atomic. A failure moves the keys back, but a crash leaves them under two names.
-- An append above 8 MiB fails if another client's comes first, and a file of that size cannot be renamed while it is written.
+- The rename of a directory is not atomic. Writes below it and SIGTERM wait for it. A failure moves the keys back, but a crash or a second failure leaves them under two names.
+- An append above 8 MiB fails if another client's comes first, and a file of that size cannot be renamed while it is written. A new log cannot be renamed onto an existing key before it is stored.
 - `fcntl` locks apply to one inode, so not between a reader and a writer.
 - A mount by a user other than root is untried, and macOS is absent.
 

@@ -1,0 +1,125 @@
+package mount
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/tinmoor/coset"
+)
+
+// renamedKeyCount needs several rounds of concurrent moves.
+const renamedKeyCount = 3 * requestConcurrency
+
+func (f fixture) putNumberedKeys(format string) {
+	for index := range renamedKeyCount {
+		f.putText(fmt.Sprintf(format, index), "")
+	}
+}
+
+func (f fixture) countKeys(prefix string) int {
+	page, err := f.other.List(f.Context(), f.bucket, coset.ListOptions{Prefix: f.getKey(prefix)})
+	require.NoError(f, err)
+	return len(page.Objects)
+}
+
+// startRename renames old to new, and returns once isReached is true or the rename has ended.
+func (f fixture) startRename(isReached func() bool) *errgroup.Group {
+	var calls errgroup.Group
+	done := make(chan struct{})
+	calls.Go(func() error {
+		defer close(done)
+		return syscall.Rename(f.getPath("old"), f.getPath("new"))
+	})
+	for !isClosed(done) && !isReached() {
+		time.Sleep(time.Millisecond)
+	}
+	return &calls
+}
+
+func testRenamedLogStaysAppend(f fixture) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_APPEND
+	second := f.addSecondMount()
+	f.runScript("mkdir old")
+	inRoot := f.openFile("a", flags)
+	inDirectory := f.openFile("old/a", flags)
+	f.writeText(inRoot, "long")
+	f.writeText(inDirectory, "long")
+	f.putText("existing", "text")
+	require.ErrorIs(f, syscall.Rename(f.getPath("a"), f.getPath("existing")), syscall.EBUSY)
+	require.NoError(f, syscall.Rename(f.getPath("a"), f.getPath("b")))
+	require.NoError(f, syscall.Rename(f.getPath("old"), f.getPath("new")))
+	for name, opened := range map[string]*os.File{"b": inRoot, "new/a": inDirectory} {
+		short := second.openFile(name, flags)
+		f.writeText(short, "short ")
+		require.NoError(f, short.Sync())
+		require.NoError(f, short.Close())
+		require.NoError(f, opened.Sync())
+		require.NoError(f, opened.Close())
+		require.Equal(f, "short long", f.getStoredText(name), name)
+	}
+}
+
+func testRenameBesideGrowingFile(f fixture) {
+	f.putNumberedKeys("old/%d")
+	// The last name is moved last.
+	opened := f.openFile("old/z", os.O_WRONLY|os.O_CREATE)
+	_, err := opened.Write(make([]byte, maxBufferBytes))
+	require.NoError(f, err)
+	calls := f.startRename(func() bool { return f.countKeys("new/") > 0 })
+	f.writeText(opened, "x")
+	require.NoError(f, calls.Wait())
+	require.NoError(f, opened.Sync())
+	require.NoError(f, opened.Close())
+	require.Zero(f, f.countKeys("old/"))
+	require.Equal(f, maxBufferBytes+1, len(f.getStoredText("new/z")))
+}
+
+func testRenameBesideRmdir(f fixture) {
+	f.putNumberedKeys("old/%d/tmp/")
+	var parents []*os.File
+	for index := range renamedKeyCount {
+		parents = append(parents, f.openFile(fmt.Sprintf("old/%d", index), os.O_RDONLY))
+	}
+	// The additional keys are the markers that keep the times, which is the last step.
+	calls := f.startRename(func() bool { return f.countKeys("new/") > renamedKeyCount })
+	for _, parent := range parents {
+		calls.Go(func() error { return unix.Unlinkat(int(parent.Fd()), "tmp", unix.AT_REMOVEDIR) })
+	}
+	require.NoError(f, calls.Wait())
+	for index, parent := range parents {
+		require.Zero(f, f.countKeys(fmt.Sprintf("new/%d/tmp/", index)), index)
+		require.NoError(f, parent.Close())
+	}
+}
+
+func testStopWaitsForRename(f fixture) {
+	f.putNumberedKeys("old/%d")
+	f.directory = f.TempDir()
+	ctx, stopMount := context.WithCancel(f.Context())
+	defer stopMount()
+	mounted := make(chan struct{})
+	result := make(chan error, 1)
+	options := Options{
+		Client: f.other, Bucket: f.bucket, Prefix: f.getKey(""), Directory: f.directory,
+		Logger: slog.New(slog.DiscardHandler), OnMounted: func() { close(mounted) },
+	}
+	go func() { result <- Serve(ctx, options) }()
+	select {
+	case <-mounted:
+	case err := <-result:
+		require.NoError(f, err)
+	}
+	calls := f.startRename(func() bool { return f.countKeys("new/") > 0 })
+	stopMount()
+	require.NoError(f, <-result)
+	require.NoError(f, calls.Wait())
+	require.Zero(f, f.countKeys("old/"))
+}
