@@ -109,7 +109,7 @@ func (c *preparedCopy) listReleasedCharges(bucket *schema.BucketRecord) []schema
 func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *schema.ObjectRecord) {
 	from := c.request.Original
 	// A restore repeats the deletion of a logged original, and so needs the copy.
-	if c.original.LockSequence != 0 {
+	if c.original.LockSequence != 0 || c.original.IsLoggedCopy {
 		t.markLoggedCopy(object)
 	}
 	if len(c.references) > 0 {

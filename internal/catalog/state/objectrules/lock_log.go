@@ -1,6 +1,7 @@
 package objectrules
 
 import (
+	"iter"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -136,26 +137,61 @@ func (t *Rules) recordEncodedCopy(object *schema.ObjectRecord, source catalog.Co
 	}
 }
 
-// maxPredecessorCount bounds the former files that logRenamedPredecessors visits.
-const maxPredecessorCount = 64
-
-// logRenamedPredecessors follows the write of a logged copy to key. Without versioning, a restore puts that in place of the backup's
-// version, which may be the only record of a file that has another name now. So that file is logged too, and in turn the
-// predecessors of its key.
-func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
-	if bucket.Versioning != catalog.Unversioned {
-		return
+// markSuccessor precedes the replacement of previous, which may be nil, by object. A restore repeats the replacement of a logged copy,
+// and would leave the key without a current version if the log lacked object.
+func (t *Rules) markSuccessor(previous, object *schema.ObjectRecord) {
+	if previous != nil && previous.IsLoggedCopy {
+		t.markLoggedCopy(object)
 	}
-	visitedCount := 0
+}
+
+// These bound the former files, and the references to their sources, that one call of logRenamedPredecessors visits.
+const (
+	maxPredecessorCount      = 64
+	maxVisitedReferenceCount = 2 * catalog.MaxReferenceCount
+)
+
+// logRenamedPredecessors follows the write of a logged copy to key. A restore puts that in place of the backup's version, which may
+// be the only record of a file that has other names now. So the versions with those names are logged too, and in turn the
+// predecessors of their keys.
+func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
+	predecessorCount := 0
+	referenceCount := 0
+	isVisited := map[segment.ID]bool{}
 	for keys := []string{key}; len(keys) > 0; keys = keys[1:] {
+		for lastSource := range t.scanPredecessors(bucket.Name, keys[0]) {
+			if !isVisited[lastSource] {
+				isVisited[lastSource] = true
+				references := t.ListReferences(lastSource)
+				referenceCount += len(references)
+				keys = append(keys, t.logCurrentUsers(bucket.Name, references)...)
+			}
+			predecessorCount++
+			if predecessorCount == maxPredecessorCount || referenceCount >= maxVisitedReferenceCount {
+				return
+			}
+		}
+	}
+}
+
+// scanPredecessors yields the last source of each kept version of key, newest first, and then of each destroyed one that has a record.
+func (t *Rules) scanPredecessors(bucket, key string) iter.Seq[segment.ID] {
+	return func(yield func(segment.ID) bool) {
+		entryCount := 0
+		for entry := range t.ScanEntriesAbove(bucket, key, 0) {
+			if entry.Sequence != 0 && entry.Object != nil && !yield(t.FindLastSource(entry.Object.Head, entry.Object.PartList)) {
+				return
+			}
+			// Delete markers yield nothing, so the caller's bound does not cover them.
+			entryCount++
+			if entryCount > 2*maxPredecessorCount {
+				break
+			}
+		}
 		for _, table := range []byte{schema.TableFormerKey, schema.TableRetired} {
-			prefix := schema.MakeNamePrefix(table, bucket.Name, keys[0])
+			prefix := schema.MakeNamePrefix(table, bucket, key)
 			for recordKey, former := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-				if userKey, isNew := t.logOneUser(bucket.Name, t.FindLastSource(schema.GetLastSegmentID(recordKey), former.PartList)); isNew {
-					keys = append(keys, userKey)
-				}
-				visitedCount++
-				if visitedCount == maxPredecessorCount {
+				if !yield(t.FindLastSource(schema.GetLastSegmentID(recordKey), former.PartList)) {
 					return
 				}
 			}
@@ -163,26 +199,23 @@ func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) 
 	}
 }
 
-// logOneUser makes a logged copy of a current version that shares lastSource, unless there is none or it is one already.
-func (t *Rules) logOneUser(bucket string, lastSource segment.ID) (userKey string, isNew bool) {
-	prefix := schema.MakeReferencePrefix(lastSource)
-	for key, reference := range queries.ScanRecords[schema.ReferenceRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+// logCurrentUsers makes a logged copy of each current version in references, because any of them may outlast the others. It returns
+// the keys of those that were none before.
+func (t *Rules) logCurrentUsers(bucket string, references []queries.Reference) (keys []string) {
+	for _, reference := range references {
 		if reference.IsEnded {
 			continue
 		}
 		object := t.FindObject(bucket, reference.Key)
-		if object == nil || object.Head != schema.GetLastSegmentID(key) {
+		if object == nil || object.Head != reference.Head || object.IsLoggedCopy {
 			continue
 		}
-		if !object.IsLoggedCopy {
-			t.markLoggedCopy(object)
-			t.StoreRecord(schema.MakeObjectKey(bucket, reference.Key), object)
-			t.markVersionChanged(bucket, reference.Key, object, false)
-			return reference.Key, true
-		}
-		break
+		t.markLoggedCopy(object)
+		t.StoreRecord(schema.MakeObjectKey(bucket, reference.Key), object)
+		t.markVersionChanged(bucket, reference.Key, object, false)
+		keys = append(keys, reference.Key)
 	}
-	return "", false
+	return keys
 }
 
 // markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.

@@ -105,6 +105,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	if isRewrite(condition) && previous.LockSequence != 0 {
 		t.markLoggedCopy(object)
 	}
+	t.markSuccessor(previous, object)
 	action := catalog.AuditWrite
 	switch {
 	case isRewrite(condition):
@@ -131,6 +132,8 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	}
 	if object.IsLoggedCopy && object.LockSequence == 0 {
 		t.markVersionChanged(bucket.Name, key, object, false)
+	}
+	if object.IsLoggedCopy {
 		t.logRenamedPredecessors(bucket, key)
 	}
 	t.storeBucket(bucket)
