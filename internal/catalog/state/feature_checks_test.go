@@ -104,6 +104,7 @@ func (m *featureModel) observeStep() {
 			m.names[version.key] = append(m.names[version.key], file)
 		}
 	}
+	m.steps = append(m.steps, versions)
 	m.requireSegmentOwners(versions)
 	require.NoError(m, m.Err)
 }
@@ -179,6 +180,32 @@ func (m *featureModel) requireRestoredFiles(backup featureBackup, lastVersions [
 		require.True(m, slices.ContainsFunc(restored, isSameFile), "the file of %s has no readable version", version.key)
 		for _, other := range restored {
 			require.False(m, isSameFile(other) && other.HasTags() && m.erased[other.Tags], "%s has lost its tags", other.key)
+		}
+	}
+}
+
+// requireCurrentVersions checks that each key and each file of backup that has had a current version after every later step has one
+// after the restore. The replacement of a locked version is repeated without its successor, so keys with locks are exempt.
+func (m *featureModel) requireCurrentVersions(backup featureBackup) {
+	steps := m.steps[backup.stepCount:]
+	restored := m.listVersions()
+	requireCurrent := func(isSelected func(featureVersion) bool, description string) {
+		isCurrent := func(version featureVersion) bool { return version.isCurrent && isSelected(version) }
+		isLocked := func(version featureVersion) bool { return version.Lock != objectlock.Lock{} && isSelected(version) }
+		isExempt := func(versions []featureVersion) bool {
+			return !slices.ContainsFunc(versions, isCurrent) || slices.ContainsFunc(versions, isLocked)
+		}
+		if !slices.ContainsFunc(steps, isExempt) {
+			require.True(m, slices.ContainsFunc(restored, isCurrent), "%s has no current version", description)
+		}
+	}
+	for _, version := range backup.versions {
+		if !version.isCurrent {
+			continue
+		}
+		requireCurrent(func(other featureVersion) bool { return other.key == version.key }, version.key)
+		if file := m.files[version.Head]; !m.purgedFiles[file] {
+			requireCurrent(func(other featureVersion) bool { return m.files[other.Head] == file }, "the file of "+version.key)
 		}
 	}
 }

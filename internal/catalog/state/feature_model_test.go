@@ -34,6 +34,8 @@ type featureModel struct {
 	purgedFiles map[segment.ID]bool
 	// names holds the files that each key has had.
 	names map[string][]segment.ID
+	// steps holds the versions after each step.
+	steps [][]featureVersion
 	// uploadEpochs holds every segment that was ever registered. The servers have erased those of erased.
 	uploadEpochs map[segment.ID]uint64
 	erased       map[segment.ID]bool
@@ -55,6 +57,8 @@ type featureUpload struct {
 type featureBackup struct {
 	log      [][]byte
 	versions []featureVersion
+	// stepCount is the length of featureModel.steps at the backup.
+	stepCount int
 }
 
 func newFeatureModel(t *testing.T, seed uint64) *featureModel {
@@ -226,7 +230,7 @@ func (m *featureModel) writeBackup() featureBackup {
 	records := []catalog.AuditRecord{{Action: catalog.AuditBackup}, {Action: catalog.AuditBackupSnapshot}}
 	report := catalog.Mutation{RequestID: catalog.RequestID{UploadEpoch: m.getMap().UploadEpoch, Nonce: m.newNonce()}, RecordReads: &records}
 	require.NoError(m, m.applyCommand(&commands.Command{Request: &commands.Request{Mutation: report, Server: &m.getMap().Voters[0]}}).GetError())
-	return featureBackup{slices.Clone(m.log), m.listReadableVersions()}
+	return featureBackup{slices.Clone(m.log), m.listReadableVersions(), len(m.steps)}
 }
 
 // restoreBackup runs the manual's steps up to the acceptance of the lost commits.
@@ -279,6 +283,7 @@ func TestAllFeaturesKeepTheInvariantsOfSharedSegments(t *testing.T) {
 			lastVersions := m.listReadableVersions()
 			m.restoreBackup(older)
 			m.requireRestoredFiles(older, lastVersions)
+			m.requireCurrentVersions(older)
 			m.requireRestoredLocks(lastVersions)
 			m.deleteLostVersions()
 			m.runSteps(25)
