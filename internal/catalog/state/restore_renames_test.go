@@ -3,10 +3,12 @@ package state
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
@@ -88,4 +90,49 @@ func TestRestoreKeepsTheRemainingCopyOfADisplacedFileCurrent(t *testing.T) {
 			m.observeStep()
 		})
 	}
+}
+
+func TestRestoreKeepsARenamedFileCurrentThatALockedVersionHasDisplaced(t *testing.T) {
+	for _, hasDefaultRetention := range []bool{true, false} {
+		m := newFeatureModel(t, 0)
+		m.commitKey("current", 10)
+		backup := m.writeBackup()
+		m.requireCode(errcode.OK, m.makeCopy("current", "previous", true))
+		if hasDefaultRetention {
+			m.configureBucket(catalog.ConfigureBucketRequest{DefaultRetention: &objectlock.DefaultRetention{Mode: objectlock.Compliance, DayCount: 9}})
+		}
+		m.commitKey("current", 10)
+		if !hasDefaultRetention {
+			m.setLegalHold("current", nil, true)
+		}
+		m.observeStep()
+		m.restoreBackup(backup)
+		require.NotNil(m, m.FindObject(testBucket, "previous"))
+		m.observeStep()
+	}
+}
+
+func TestSecondRestoreKeepsThePurgeMarkerOfItsBackup(t *testing.T) {
+	m := newFeatureModel(t, 0)
+	older := m.writeBackup()
+	m.commitKey("key", 10)
+	for _, hasLegalHold := range []bool{true, false} {
+		m.setLegalHold("key", nil, hasLegalHold)
+		m.observeStep()
+	}
+	m.advanceTimes(time.Second)
+	head := m.FindObject(testBucket, "key").Head
+	m.purgeKey("key")
+	m.observeStep()
+	m.requireCode(errcode.OK, catalog.Mutation{ConfirmErasure: &catalog.ConfirmErasureRequest{
+		Bucket: testBucket, Segments: []catalog.PurgedSegment{{Key: "key", ID: head}},
+	}})
+	require.False(m, m.IsPurged(testBucket, "key", head))
+	newer := m.writeBackup()
+	m.restoreBackup(older)
+	m.restoreBackup(newer)
+	bucket, err := m.GetBucketRecord(testBucket)
+	require.NoError(m, err)
+	require.NotNil(m, m.FindPurgeMarker(bucket, "key", catalog.PurgeMarker))
+	require.Nil(m, m.FindObject(testBucket, "key"))
 }

@@ -151,10 +151,13 @@ const (
 	maxVisitedReferenceCount = 2 * catalog.MaxReferenceCount
 )
 
-// logRenamedPredecessors follows the write of a logged copy to key. A restore puts that in place of the backup's version, which may
+// logRenamedPredecessors follows the first entry of a version of key. A restore puts that in place of the backup's version, which may
 // be the only record of a file that has other names now. So the versions with those names are logged too, and in turn the
 // predecessors of their keys.
 func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
+	if !t.HasFormat6() || !t.mayHaveBackup() {
+		return
+	}
 	predecessorCount := 0
 	referenceCount := 0
 	isVisited := map[segment.ID]bool{}

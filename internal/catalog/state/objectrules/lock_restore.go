@@ -87,7 +87,8 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 			return !isLocked
 		}
 		t.addExtraOwners(record)
-		t.insertVersion(bucket, record)
+		cancelsPurge := isLocked && !t.isUnlockedLater(remaining)
+		t.insertVersion(bucket, record, cancelsPurge)
 	}
 	if record.State == schema.VersionDestroyed {
 		t.sortHistory(bucket, record.Key)
@@ -195,8 +196,8 @@ func (t *Rules) isReinserted(due *schema.Task) bool {
 }
 
 // insertVersion adds a version that the backup lacks, without its tags and its lock. It is current unless the current one is newer.
-// In an unversioned bucket it must not be older.
-func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord) {
+// In an unversioned bucket it must not be older. Unless cancelsPurge is set, the marker of a later purge stays.
+func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRecord, cancelsPurge bool) {
 	logged, key := record.Object, record.Key
 	object := schema.NewObjectRecord(&record.Segments[0].Record)
 	object.Size, object.ModifiedAt, object.PartCount, object.Charges = logged.Size, logged.ModifiedAt, logged.PartCount, logged.Charges
@@ -242,7 +243,11 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 		keepVersion(previous, object.ModifiedAt)
 		t.markVersionChanged(bucket.Name, key, previous, false)
 	}
-	t.removePurgeMarker(bucket, key)
+	marker := t.FindPurgeMarker(bucket, key, catalog.PurgeMarker)
+	isPurgedLater := marker != nil && marker.ModifiedAt > object.ModifiedAt
+	if !t.HasFormat6() || cancelsPurge || !isPurgedLater {
+		t.removePurgeMarker(bucket, key)
+	}
 	t.recordCurrentVersion(bucket.Name, key, previous, object)
 	t.storeCurrentObject(bucket, changelog.Write, key, object)
 }

@@ -133,7 +133,7 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	if object.IsLoggedCopy && object.LockSequence == 0 {
 		t.markVersionChanged(bucket.Name, key, object, false)
 	}
-	if object.IsLoggedCopy {
+	if object.IsLoggedCopy || object.LockSequence != 0 {
 		t.logRenamedPredecessors(bucket, key)
 	}
 	t.storeBucket(bucket)
