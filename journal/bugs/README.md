@@ -341,6 +341,8 @@
 - [A restore reverted the delete of a file that was written during the backup](restore/put-beside-backup-leaves-no-mark.md)
 - [A restore reverted a repeated delete without an error](restore/repeated-delete-leaves-no-mark.md)
 - [A restore blocked an unchanged bucket, and blamed the voters](restore/restore-blocks-unchanged-bucket.md)
+- [A restore deleted a key whose encoded copy was only overwritten](restore/restore-deletes-overwritten-copy.md)
+- [A restore lost a renamed file whose old name had a logged version](restore/restore-displaces-renamed-file.md)
 - [A restore dropped the first lock of a version from before release 0.5.0](restore/restore-drops-first-lock-of-old-version.md)
 - [A restore before the end of the upgrade returned old contents](restore/restore-during-upgrade.md)
 - [A restore forgot a disk that had joined and left after its backup](restore/restore-forgets-retired-disk.md)
@@ -358,6 +360,7 @@
 - [A restore never rebuilt a segment that was split between two groups](restore/restore-split-segment.md)
 - [A restored upload completed without its shares](restore/restored-upload-completes-without-parts.md)
 - [A restored catalog lost the voters whose slots spares had held](restore/restored-voters-held-by-spares.md)
+- [A second restore removed the marker of a confirmed purge](restore/second-restore-removes-purge-marker.md)
 - [One standby kept `list-unreadable` from calling any key lost](restore/standby-hides-lost-keys.md)
 - [A third restore within 12 days could lower the placement IDs](restore/third-restore-lowers-placement-ids.md)
 - [A restore reverted a recursive delete that followed an unknown outcome](restore/unacknowledged-delete-leaves-no-mark.md)

@@ -17,6 +17,7 @@ A backup names the old version. A move that shares segments kept its head, but a
 The write does not wait for the keepers: they copy within a second, and the source stays for the retention, which a lost catalog does not end.
 
 The first design logged no deletions, so a purged copy would have returned as a lost key. Logging them loses a file whose logged version is renamed again, so the copies of a logged version are logged too.
+It also [deleted an overwritten key](../bugs/restore/restore-deletes-overwritten-copy.md), so its successors are logged as well. Not logging an overwrite would cost less, but the later expiry of the copy would still delete the key.
 
 ## The check
 

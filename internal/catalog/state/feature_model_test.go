@@ -270,7 +270,12 @@ func (m *featureModel) deleteLostVersions() {
 }
 
 func TestAllFeaturesKeepTheInvariantsOfSharedSegments(t *testing.T) {
+	// These seeds have shown mistakes that the first ones miss.
+	seeds := map[uint64]bool{37: true, 690: true, 842: true, 1064: true}
 	for seed := range uint64(*featureSeedCount) {
+		seeds[seed] = true
+	}
+	for _, seed := range slices.Sorted(maps.Keys(seeds)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			m := newFeatureModel(t, seed)

@@ -151,9 +151,9 @@ const (
 	maxVisitedReferenceCount = 2 * catalog.MaxReferenceCount
 )
 
-// logRenamedPredecessors follows the first entry of a version of key. A restore puts that in place of the backup's version, which may
-// be the only record of a file that has other names now. So the versions with those names are logged too, and in turn the
-// predecessors of their keys.
+// logRenamedPredecessors follows the first entry, or the undelete, of a logged version of key. A restore puts that in place of the
+// backup's version, which may be the only record of a file that has other names now. So the versions with those names are logged too,
+// and in turn the predecessors of their keys.
 func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
 	if !t.HasFormat6() || !t.mayHaveBackup() {
 		return
@@ -215,7 +215,8 @@ func (t *Rules) logCurrentUsers(bucket string, references []queries.Reference) (
 		}
 		t.markLoggedCopy(object)
 		t.StoreRecord(schema.MakeObjectKey(bucket, reference.Key), object)
-		t.markVersionChanged(bucket, reference.Key, object, false)
+		// The backup may have an undeleted version as a kept one.
+		t.markVersionChanged(bucket, reference.Key, object, len(object.Aliases) > 0)
 		keys = append(keys, reference.Key)
 	}
 	return keys

@@ -165,7 +165,7 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 	t.setWriteDate(bucket, request.Key, previous, object)
 	t.recordCurrentVersion(bucket.Name, request.Key, previous, object)
 	t.storeCurrentObject(bucket, changelog.Write, request.Key, object)
-	if object.IsLoggedCopy {
+	if object.IsLoggedCopy || object.LockSequence != 0 {
 		t.logRenamedPredecessors(bucket, request.Key)
 	}
 	t.storeBucket(bucket)
