@@ -2,6 +2,7 @@ package objectrules
 
 import (
 	"iter"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -266,9 +267,8 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 	// After a rewrite, an alias of the old version selects the new one.
 	if entry == nil || entry.Object.Head != changed.object.Head {
 		record := &schema.LockRecord{Key: changed.key, Object: changed.object, State: schema.VersionDestroyed}
-		// A copy from before the version's first lock is not in the log, so a restore keeps its contents in this version, behind a marker.
-		lastSource := t.FindLastSource(changed.object.Head, changed.object.PartList)
-		if !changed.object.IsLoggedCopy && !changed.isPurged && t.HasKeyWithPrefix(schema.MakeReferencePrefix(lastSource)) {
+		// A restore keeps the contents of an unlogged copy in this version, behind a marker.
+		if !changed.isPurged && t.mayHaveUnloggedCopy(bucket, changed.object) {
 			record.State = schema.VersionReplaced
 			record.ReplacedAt = t.Counters.Time
 		}
@@ -283,6 +283,27 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 	}
 	t.logVersion(bucket, entry, changed.wasKept)
 	t.storeVersionEntry(bucket.Name, entry)
+}
+
+// mayHaveUnloggedCopy reports whether a version that the log lacks may share the sources of the destroyed version object. That is a
+// copy from before its first lock, or one that was not current when logCurrentUsers logged object.
+func (t *Rules) mayHaveUnloggedCopy(bucket *schema.BucketRecord, object *schema.ObjectRecord) bool {
+	if object.IsLoggedCopy && bucket.Versioning == catalog.Unversioned {
+		return false
+	}
+	lastSource := t.FindLastSource(object.Head, object.PartList)
+	if !object.IsLoggedCopy || t.IsOverCost() {
+		return t.HasKeyWithPrefix(schema.MakeReferencePrefix(lastSource))
+	}
+	references := t.ListReferences(lastSource)
+	t.ExtraCost += len(references)
+	return slices.ContainsFunc(references, func(reference queries.Reference) bool {
+		if reference.IsEnded || reference.IsOriginal {
+			return false
+		}
+		entry := t.findVersionEntry(bucket.Name, reference.Key, new(catalog.GetTag(reference.Head)))
+		return entry != nil && !entry.Object.IsLoggedCopy
+	})
 }
 
 // LogDeferredVersion logs the present state of a version, unless that was destroyed meanwhile, which has its own entry.
