@@ -271,7 +271,7 @@ func (m *featureModel) deleteLostVersions() {
 
 func TestAllFeaturesKeepTheInvariantsOfSharedSegments(t *testing.T) {
 	// These seeds have shown mistakes that the first ones miss.
-	seeds := map[uint64]bool{37: true, 690: true, 842: true, 1064: true, 2228: true}
+	seeds := map[uint64]bool{37: true, 690: true, 842: true, 1064: true, 1950: true, 2228: true}
 	for seed := range uint64(*featureSeedCount) {
 		seeds[seed] = true
 	}

@@ -8,7 +8,7 @@ With versioning the file was a kept version, which expired. Without, it was lost
 **Cause.** Only one user of the displaced file was logged, and only for an encoded copy in a bucket without versioning.
 
 **Fix.** `logRenamedPredecessors` logs every current user, also of kept versions, and also follows a first lock and the undelete of a logged version.
-The first form of this fix lost a file when a logged user was destroyed beside an unlogged kept one (seed 2228). The restore now keeps such a user as a kept version.
+The first form of this fix lost a file when a logged user was destroyed beside an unlogged kept one (seed 2228). The restore now keeps such a user as a kept version, without tags that are newer than the backup (seed 1950).
 
 **Cost.** Each such command scans the key's former files, and may log up to 3,000 versions. Those that do not fit in it follow as tasks.
 

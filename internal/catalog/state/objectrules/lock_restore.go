@@ -98,6 +98,7 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 	t.mergePosition(bucket, findEntry(), record)
 	entry := findEntry()
 	t.mergeTags(bucket, entry, record)
+	t.dropErasedTags(bucket, entry, record)
 	if record.Versioning != nil {
 		t.storeVersionEntry(bucket.Name, entry)
 		t.markVersionChanged(bucket.Name, entry.Key, entry.Object, false)
@@ -184,6 +185,17 @@ func (t *Rules) mergeTags(bucket *schema.BucketRecord, entry *schema.HistoryReco
 	}
 	object.Tags = logged.Tags
 	object.TagsSetAt = logged.TagsSetAt
+}
+
+// dropErasedTags removes the tags of a version that the lost history has destroyed, and that the merge keeps for an unlogged copy.
+// The servers keep only those tags that a backup may have. The caller stores entry.
+func (t *Rules) dropErasedTags(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
+	object := entry.Object
+	wasDestroyed := record.State == schema.VersionReplaced && len(record.Segments) == 0 && object.Head == record.Object.Head
+	if wasDestroyed && object.HasTags() && object.TagsSetAt > t.Cluster.RestoredTo {
+		t.retireTagsAt(t.GetRetentionEnd(), bucket.Name, entry.Key, object)
+		object.Tags = segment.ID{}
+	}
 }
 
 // isReinserted reports whether due would erase a version that mergeVersion has inserted since its retirement.
