@@ -92,7 +92,7 @@ func TestHelperRejectsForgedPlan(t *testing.T) {
 			{"local processing node in another group", "one helping group", func(j *repair.Job) { useLocalPlan(j); j.Plan.Processors[1] = getServer(19, 0) }},
 			{"local job without processing nodes", "0 lanes", func(j *repair.Job) { useLocalPlan(j); j.Plan.Processors = nil }},
 			{"local job without a slot", "do not determine", func(j *repair.Job) { useLocalPlan(j); j.Plan.Helpers = j.Plan.Helpers[:3] }},
-			{"local job with another group's slot", "no collector", func(j *repair.Job) { useLocalPlan(j); j.Plan.Helpers[1] = getServer(5, 2) }},
+			{"local job with another group's slot", "0 lanes", func(j *repair.Job) { useLocalPlan(j); j.Plan.Helpers[1] = getServer(5, 2) }},
 			{"local replacement", "cannot check", func(j *repair.Job) { useLocalPlan(j); j.Plan.IsReplacement = true }},
 			{"too few helpers", "do not determine", func(j *repair.Job) { j.Plan.Helpers = j.Plan.Helpers[:config.Dimension-1] }},
 			{"dependent helpers", "independent helpers", func(j *repair.Job) { j.Plan.Helpers = append(j.Plan.Helpers, getServer(1, 0)) }},

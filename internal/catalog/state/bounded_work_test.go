@@ -147,6 +147,7 @@ func (h *harness) requireBoundedKeyQueries(key string) {
 }
 
 func TestWorkIsBoundedWithManyVersionsAndMarkers(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	h := newLockHarness(t)
 	h.commitKey("key", 1)
@@ -205,6 +206,7 @@ func TestListingOfVersionsRefusesAfterManyNewEntries(t *testing.T) {
 }
 
 func TestWorkIsBoundedWithManyCopies(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	h := newCopyHarness(t)
 	h.commitKind("key", 3)
@@ -236,6 +238,7 @@ func TestWorkIsBoundedWithManyCopies(t *testing.T) {
 }
 
 func TestWorkIsBoundedWithManyLockedSources(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	const keyCount = 150
 	h := newLockHarness(t)
@@ -253,6 +256,7 @@ func TestWorkIsBoundedWithManyLockedSources(t *testing.T) {
 }
 
 func TestWorkIsBoundedWithManyPartsAndUploads(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	h := newHarness(t)
 	h.commitKey("key", 1)
@@ -300,6 +304,7 @@ func (h *harness) makeGrantCommand(recipient string) *commands.Command {
 }
 
 func TestWorkIsBoundedWithManyGrantsAndPurgedKeys(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	h := newHarness(t)
 	var log [][]byte
@@ -336,6 +341,7 @@ func TestWorkIsBoundedWithManyGrantsAndPurgedKeys(t *testing.T) {
 }
 
 func TestWorkIsBoundedWithManyRetiredDisks(t *testing.T) {
+	skipLargeStateIfShort(t)
 	t.Parallel()
 	const diskCount, firstID = 3 * largeCount, 1 << 32
 	h := newHarness(t)
@@ -371,4 +377,10 @@ func TestDeletesOfNewestVersionsRequestCompaction(t *testing.T) {
 	}
 	require.NotNil(t, sparse)
 	require.EqualValues(t, schema.TableHistory, sparse.Start[0])
+}
+
+func skipLargeStateIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("has one goroutine, and takes over ten minutes under the race detector")
+	}
 }
