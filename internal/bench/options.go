@@ -58,6 +58,10 @@ type Load struct {
 	RefusesOverload bool `json:"refuses_overload,omitzero"`
 	// Concurrency is the number of closed-loop workers, used if Rate is 0.
 	Concurrency int `json:"concurrency"`
+	// Seed varies the sequence of operations and arrivals, for several Workloads that read one Dataset.
+	Seed uint64 `json:"-"`
+	// ObserveSample, if set, is called concurrently with each finished operation and its error.
+	ObserveSample func(Sample, error) `json:"-"`
 	// Duration and OperationCount end the run, as does its context. Zero means no limit.
 	Duration       time.Duration `json:"-"`
 	OperationCount int           `json:"-"`

@@ -29,7 +29,7 @@ type operation struct {
 
 // newSelector returns the seeded sequence of a run's operations.
 func (w *Workload) newSelector(load Load) func(sequence int) operation {
-	random := rand.New(rand.NewPCG(w.dataset.Seed, w.runCount))
+	random := rand.New(rand.NewPCG(w.dataset.Seed^mixBits(load.Seed), w.runCount))
 	// math/rand's Zipf generator needs an exponent above 1.
 	cumulativeWeights := make([]float64, w.dataset.ObjectCount)
 	totalWeight := 0.0
@@ -131,7 +131,7 @@ func (r *run) runOpenLoop(ctx context.Context) {
 	var operations sync.WaitGroup
 	defer operations.Wait()
 	var outstandingCount atomic.Int32
-	random := rand.New(rand.NewPCG(^r.workload.dataset.Seed, r.workload.runCount))
+	random := rand.New(rand.NewPCG(^r.workload.dataset.Seed^mixBits(r.load.Seed), r.workload.runCount))
 	for arrivalSeconds := 0.0; ; arrivalSeconds += random.ExpFloat64() / r.getRate(arrivalSeconds) {
 		startTime := r.result.StartTime.Add(time.Duration(min(arrivalSeconds*float64(time.Second), 1<<62)))
 		next, isAvailable := r.takeOperation(ctx, startTime)
@@ -180,6 +180,9 @@ func (r *run) recordSample(sample Sample, finished operation, startTime time.Tim
 		sample.IsRefused = errors.Is(err, errcode.ErrOverloaded)
 		sample.IsFailed, sample.Latency = true, max(sample.Latency, r.workload.dataset.Timeout)
 		sample.FirstByte = sample.Latency
+	}
+	if r.load.ObserveSample != nil {
+		r.load.ObserveSample(sample, err)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/devcluster"
 	"github.com/tinmoor/coset/internal/wait"
+	"github.com/tinmoor/coset/test/benchmark/synthetic"
 )
 
 const (
@@ -65,12 +66,12 @@ func (c *cluster) runOperation(isLookup bool, entry int) error {
 	head := catalog.WrittenSegment{Record: newHead(config, clusterMap, entry, rand.Uint64())}
 	if isLookup {
 		client.PrefetchMap()
-		version, err := client.Lookup(ctx, devcluster.Bucket, getKey(entry))
+		version, err := client.Lookup(ctx, devcluster.Bucket, synthetic.GetKey(entry))
 		if err == nil && !bytes.HasPrefix(version.Head.Descriptor.Nonce[:], head.Record.Descriptor.Nonce[:8]) {
 			return fmt.Errorf("the lookup of entry %d returned another entry", entry)
 		}
 		// An overwritten entry has no parts.
-		if err == nil && version.Size != int64(len(version.Parts)+1)*objectSize {
+		if err == nil && version.Size != int64(len(version.Parts)+1)*synthetic.ObjectSize {
 			return fmt.Errorf("the lookup of entry %d returned %d parts for %d bytes", entry, len(version.Parts), version.Size)
 		}
 		return err
@@ -78,6 +79,6 @@ func (c *cluster) runOperation(isLookup bool, entry int) error {
 	for _, server := range clusterMap.Placements[0].ListServers(config) {
 		head.Acknowledgements = append(head.Acknowledgements, getDiskID(server))
 	}
-	_, err := client.Commit(ctx, catalog.CommitRequest{Key: getKey(entry), Head: head})
+	_, err := client.Commit(ctx, catalog.CommitRequest{Key: synthetic.GetKey(entry), Head: head})
 	return err
 }

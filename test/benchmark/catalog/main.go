@@ -30,6 +30,8 @@ var (
 	isReplacing = flag.Bool("replace", true, "end with the replacement of a voter of the large catalog")
 	clientCount = flag.Int("clients", 0, "measure instead a burst of this many new clients, on the large catalog with modelled hard disks")
 	basePort    = flag.Int("base-port", 18000, "first of 150 ports")
+	seedConfig  = flag.String("seed-server", "", "only store the large catalog in the empty data directory of the initial voter with this server configuration")
+	seedTime    = flag.Int64("seed-time", 0, "with -seed-server: the entries' Unix time in seconds, which must be equal on all voters")
 	voterConfig = flag.String("config", "", "internal: run the voter with this server configuration")
 )
 
@@ -39,6 +41,9 @@ func main() {
 	run := runBenchmark
 	if *voterConfig != "" {
 		run = runVoter
+	}
+	if *seedConfig != "" {
+		run = seedServer
 	}
 	err := run(ctx)
 	stop()

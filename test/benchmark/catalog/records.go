@@ -11,6 +11,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/test/benchmark/synthetic"
 )
 
 // The tables in which a syntheticObject has records.
@@ -76,7 +77,7 @@ func (o *syntheticObject) makeRecord(counters *schema.Counters, table, position 
 	stored, headSequence := o.head, counters.Sequence+o.number*uint64(o.partCount+1)
 	if position < o.partCount && table != objectTable && table != auditTable {
 		stored.PartNumber, stored.Upload = position+1, o.head.Descriptor.Nonce
-		binary.LittleEndian.PutUint64(stored.Descriptor.Nonce[8:], (headSequence+uint64(position))*multiplier)
+		binary.LittleEndian.PutUint64(stored.Descriptor.Nonce[8:], (headSequence+uint64(position))*synthetic.Multiplier)
 	}
 	descriptor, sequence := stored.Descriptor, headSequence-uint64(o.partCount-position)
 	id, partList := descriptor.ComputeID(), headSequence*uint64(min(1, o.partCount))

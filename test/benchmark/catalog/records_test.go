@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/identity/identitytest"
+	"github.com/tinmoor/coset/test/benchmark/synthetic"
 )
 
 // dumpRecords omits the results of requests, which do not last.
@@ -37,17 +38,17 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	require.NoError(t, err)
 	defer database.Close()
-	committed, synthetic := database.NewIndexedBatch(), database.NewIndexedBatch()
-	machine, err := initializeCatalog(committed, config, signedConfig, now)
+	committed, generated := database.NewIndexedBatch(), database.NewIndexedBatch()
+	machine, err := initializeCatalog(committed, catalogSettings{config: config, signedConfig: signedConfig, creationTime: now})
 	require.NoError(t, err)
-	require.NoError(t, synthetic.Apply(committed, nil))
-	counters, err := readRecord[schema.Counters](synthetic, []byte("N"))
+	require.NoError(t, generated.Apply(committed, nil))
+	counters, err := readRecord[schema.Counters](generated, []byte("N"))
 	require.NoError(t, err)
 
 	clusterMap, peer := machine.GetSummary().Map, identity.NewClientPeer("admin", identity.Grants{identity.AllBuckets: identity.Admin})
 	var object *syntheticObject
 	for entry := range 3 {
-		commit := &catalog.CommitRequest{Key: getKey(entry), Head: catalog.WrittenSegment{Record: newHead(config, clusterMap, entry, 0)}}
+		commit := &catalog.CommitRequest{Key: synthetic.GetKey(entry), Head: catalog.WrittenSegment{Record: newHead(config, clusterMap, entry, 0)}}
 		for _, server := range clusterMap.Placements[0].ListServers(config) {
 			commit.Head.Acknowledgements = append(commit.Head.Acknowledgements, getDiskID(server))
 		}
@@ -60,13 +61,13 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 		for table := range syntheticTableCount {
 			for position := range object.countRecords(table) {
 				key, record := object.makeRecord(counters, table, position)
-				require.NoError(t, synthetic.Set(key, codec.Marshal(record), nil))
+				require.NoError(t, generated.Set(key, codec.Marshal(record), nil))
 			}
 		}
 	}
-	require.NoError(t, countObjects(synthetic, object))
+	require.NoError(t, countObjects(generated, object))
 	// The change log does not last. The later task, which has no effect, gives both the same cursor of the queue.
-	for _, batch := range []*pebble.Batch{committed, synthetic} {
+	for _, batch := range []*pebble.Batch{committed, generated} {
 		require.NoError(t, machine.Load(batch))
 		lastTask := &schema.Task{Trim: &schema.ChangeTrimTask{Bucket: "absent"}}
 		require.NoError(t, batch.Set(schema.MakeKey(schema.TableQueue, uint64(3*changelog.MinLifetime)), codec.Marshal(lastTask), nil))
@@ -75,5 +76,5 @@ func TestSyntheticObjectsEqualCommittedOnes(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	require.Equal(t, dumpRecords(t, committed), dumpRecords(t, synthetic))
+	require.Equal(t, dumpRecords(t, committed), dumpRecords(t, generated))
 }

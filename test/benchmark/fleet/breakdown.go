@@ -33,7 +33,7 @@ type measurement struct {
 }
 
 // printBreakdown prints where the time of each phase went, from the records of all hosts below recordDirectory.
-func printBreakdown(recordDirectory string) error {
+func printBreakdown(recordDirectory, periods string) error {
 	usages, records := map[string][]hostUsage{}, map[string]map[string]phaseRecord{}
 	if err := filepath.WalkDir(recordDirectory, func(path string, _ fs.DirEntry, err error) error {
 		name := filepath.Base(path)
@@ -46,7 +46,7 @@ func printBreakdown(recordDirectory string) error {
 				if records[record.Name] == nil {
 					records[record.Name] = map[string]phaseRecord{}
 				}
-				records[record.Name][strings.TrimSuffix(name, "-"+record.Name+phaseSuffix)] = record
+				records[record.Name][record.Host] = mergeRecords(records[record.Name][record.Host], record)
 			}
 		}
 		return err
@@ -66,7 +66,11 @@ func printBreakdown(recordDirectory string) error {
 	for _, name := range names {
 		fmt.Printf("\n%s\n", name)
 		printPhase(records[name], usages)
+		if err := printPeriods(name, records[name], usages, periods); err != nil {
+			return err
+		}
 	}
+	printMemory(usages)
 	return nil
 }
 
@@ -95,9 +99,11 @@ func getStart(clients map[string]phaseRecord) time.Time {
 func printPhase(clients map[string]phaseRecord, usages map[string][]hostUsage) {
 	start := getStart(clients)
 	var operations bench.Result
+	mismatchCount := 0
 	var clientEnds, clientGigabytes []measurement
 	for host, record := range clients {
 		operations.Samples = append(operations.Samples, record.Samples...)
+		mismatchCount += record.MismatchCount
 		var byteCount int64
 		for _, sample := range record.Samples {
 			byteCount += sample.Size
@@ -113,12 +119,7 @@ func printPhase(clients map[string]phaseRecord, usages map[string][]hostUsage) {
 	printDistribution("GB per client", clientGigabytes)
 	end := getTime(getQuantile(clientEnds, 1))
 	slices.SortFunc(operations.Samples, func(a, b bench.Sample) int { return cmp.Compare(a.Start, b.Start) })
-	summary := operations.SummarizeWindow(0, end.Sub(start))
-	for name, kind := range map[string]bench.Operations{"reads": summary.Reads, "writes": summary.Writes} {
-		if kind.Count > 0 {
-			fmt.Printf("  %s: %d, %d failed, %.1f GB, p50 %.0f ms, p99 %.0f ms\n", name, kind.Count, kind.FailureCount, float64(kind.Bytes)/1e9, kind.Latency.P50, kind.Latency.P99)
-		}
-	}
+	fmt.Printf("  %s\n  wrong answers: %d\n", formatSummary(operations.SummarizeWindow(0, end.Sub(start))), mismatchCount)
 	serverEnds := findServerEnds(usages, start, end)
 	printDistribution("disks finished, s", serverEnds)
 	fmt.Println("  whole phase:")
@@ -128,6 +129,53 @@ func printPhase(clients map[string]phaseRecord, usages map[string][]hostUsage) {
 		clientEnds = serverEnds
 	}
 	printUsage(usages, start, getTime(getQuantile(clientEnds, 0.9)), true)
+}
+
+func formatSummary(summary bench.Summary) string {
+	formatOperations := func(kind bench.Operations) string {
+		return fmt.Sprintf("%d, %d failed, %.1f GB, p50 %.0f ms, p99 %.0f ms", kind.Count, kind.FailureCount, float64(kind.Bytes)/1e9, kind.Latency.P50, kind.Latency.P99)
+	}
+	return fmt.Sprintf("reads: %s; writes: %s", formatOperations(summary.Reads), formatOperations(summary.Writes))
+}
+
+// getRole returns "client", "server", or "voter" for a server that has the catalog.
+func (u hostUsage) getRole(process string) string {
+	switch {
+	case process == gatewayName:
+		return "client"
+	case u.Processes[process].HasCatalog:
+		return "voter"
+	}
+	return "server"
+}
+
+// printMemory prints each process's peak, and the memory that each host has used.
+func printMemory(usages map[string][]hostUsage) {
+	rows := map[string][]measurement{}
+	for host, series := range usages {
+		peaks, roles := map[string]uint64{}, map[string]string{}
+		for _, usage := range series {
+			for name, process := range usage.Processes {
+				if process.PeakResidentBytes > peaks[name] {
+					peaks[name] = process.PeakResidentBytes
+					roles[name] = usage.getRole(name)
+				}
+			}
+		}
+		for name, peak := range peaks {
+			title := roles[name] + " processes' peak GB"
+			rows[title] = append(rows[title], measurement{name, float64(peak) / 1e9})
+		}
+		if len(series) > 0 {
+			least := slices.MinFunc(series, func(a, b hostUsage) int { return cmp.Compare(a.AvailableMemoryBytes, b.AvailableMemoryBytes) })
+			const title = "hosts' largest decrease of available GB"
+			rows[title] = append(rows[title], measurement{host, float64(series[0].AvailableMemoryBytes-least.AvailableMemoryBytes) / 1e9})
+		}
+	}
+	fmt.Println("\nmemory")
+	for _, title := range slices.Sorted(maps.Keys(rows)) {
+		printDistribution(title, rows[title])
+	}
 }
 
 func selectUsages(series []hostUsage, start, end time.Time) []hostUsage {
@@ -174,16 +222,18 @@ func findServerEnds(usages map[string][]hostUsage, start, end time.Time) (ends [
 // printUsage prints totals, or if isRelative the rates and the goroutines.
 func printUsage(usages map[string][]hostUsage, start, end time.Time, isRelative bool) {
 	rows := map[string][]measurement{}
-	goroutines, profileCounts := map[string]map[string]float64{"server": {}, "client": {}}, map[string]float64{}
+	goroutines, profileCounts := map[string]map[string]float64{"server": {}, "voter": {}, "client": {}}, map[string]float64{}
 	for host, wholeSeries := range usages {
 		series := selectUsages(wholeSeries, start, end)
 		if len(series) < 2 {
 			continue
 		}
 		first, last := series[0], series[len(series)-1]
-		role, names := "client", []string{gatewayName}
-		if _, hasGateway := last.Processes[gatewayName]; !hasGateway && len(last.Processes) > 0 {
-			role, names = "server", slices.Collect(maps.Keys(last.Processes))
+		role := "server"
+		if last.ProfiledProcess == gatewayName {
+			role = "client"
+		} else if len(last.Processes) == 0 {
+			continue
 		}
 		addRow := func(totalTitle, rateTitle, name string, total, rateFactor float64) {
 			if isRelative {
@@ -194,18 +244,20 @@ func printUsage(usages map[string][]hostUsage, start, end time.Time, isRelative 
 		addRow("hosts' CPU-s", "hosts computing, %", host, last.BusySeconds-first.BusySeconds, 100/float64(last.CoreCount))
 		addRow("hosts' stolen CPU-s", "hosts' steal, %", host, last.StealSeconds-first.StealSeconds, 100/float64(last.CoreCount))
 		addRow("hosts' sent GB", "hosts sending, Gbit/s", host, float64(last.SentBytes-first.SentBytes)/1e9, 8)
-		for _, name := range names {
+		for name := range last.Processes {
+			role = last.getRole(name)
 			getIncrease := func(getTotal func(processUsage) float64) float64 {
 				return accumulate(series, name, getTotal)[len(series)-1]
 			}
 			addRow("processes' CPU-s", "processes, cores", name, getIncrease(func(u processUsage) float64 { return u.CPUSeconds }), 1)
-			if role == "server" {
+			if role != "client" {
 				addRow("disks' busy s", "disks busy, %", name, getIncrease(func(u processUsage) float64 { return u.Disk.BusyTime.Seconds() }), 100)
 				addRow("disks' seeks", "disks' seeks/s", name, getIncrease(func(u processUsage) float64 { return float64(u.Disk.SeekCount) }), 1)
 				addRow("disks' MB", "disks' MB/s", name, getIncrease(getDiskBytes)/1e6, 1)
 			}
 		}
 		for _, usage := range series {
+			role = usage.getRole(usage.ProfiledProcess)
 			if usage.Goroutines != nil {
 				profileCounts[role]++
 			}

@@ -72,7 +72,7 @@ func (o *options) createCluster(ctx context.Context, hosts *hostList) error {
 	if err := os.WriteFile(path, inventory, 0o600); err != nil {
 		return err
 	}
-	arguments := []string{"cluster", "init", "--dir", o.clusterDirectory, "--inventory", path, "--grace-period", "5s"}
+	arguments := []string{"cluster", "init", "--dir", o.clusterDirectory, "--inventory", path, "--grace-period", o.gracePeriod.String()}
 	if len(slices.Compact(slices.Sorted(maps.Values(hosts.servers)))) < len(hosts.servers) {
 		arguments = append(arguments, "--allow-shared-hosts")
 	}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/test/benchmark/instrument"
 	"github.com/tinmoor/coset/test/benchmark/modelbuild"
 )
 
@@ -30,6 +31,9 @@ type options struct {
 	minSize, maxSize, minRange, maxRange                         config.ByteSize
 	rangeRate, openEndedShare, fileRate                          float64
 	healthyDuration, pausedDuration, restartInterval, timeout    time.Duration
+	gracePeriod                                                  time.Duration
+	periods                                                      string
+	labs                                                         labOptions
 }
 
 func main() {
@@ -48,7 +52,7 @@ func runCommand() error {
 	flag.StringVar(&o.host, "host", "", "this host's name in the hosts file")
 	flag.StringVar(&o.killed, "kill", "", "comma-separated servers and groups that are lost for good")
 	flag.StringVar(&o.wiped, "wipe", "", "comma-separated servers and groups that restart with empty disks")
-	flag.StringVar(&o.restarted, "restart", "", "comma-separated servers and groups, of which one server restarts in each -restart-interval")
+	flag.StringVar(&o.restarted, "restart", "", "comma-separated servers and groups: run restarts one server in each -restart-interval, and a phase starts them all after their -kill")
 	flag.DurationVar(&o.restartInterval, "restart-interval", 5*time.Second, "time between two restarts after the loss")
 	flag.IntVar(&o.fileCount, "files", 12, "files that each client writes and then reads in ranges")
 	flag.Var(&o.minSize, "min-size", "smallest file")
@@ -64,7 +68,10 @@ func runCommand() error {
 	flag.StringVar(&o.recordDirectory, "records", ".", "directory of the usage and phase records")
 	flag.StringVar(&o.label, "label", "", "distinguishes the phases of one kind")
 	flag.StringVar(&o.revision, "revision", "", "commit that build compiles (default the working tree)")
-	flag.IntVar(&o.processCount, "processes", 1, "instances of coset bench on each client host")
+	flag.IntVar(&o.processCount, "processes", 1, "instances of coset bench, or processes of labs, on each client host")
+	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "grace period of the cluster that init creates")
+	flag.StringVar(&o.periods, "periods", "", "comma-separated NAME=OFFSET, such as healthy=30s,loss=3m: breakdown splits the load at these times after its start")
+	o.labs.addFlags()
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -76,7 +83,9 @@ func runCommand() error {
 		}
 		return err
 	case "breakdown":
-		return printBreakdown(o.recordDirectory)
+		return printBreakdown(o.recordDirectory, o.periods)
+	case "profile":
+		return instrument.WriteProfiles(o.getProcessConfigPath(flag.Arg(1)), filepath.Join(o.recordDirectory, flag.Arg(1)+"-"+o.label))
 	}
 	hosts, err := readHosts(o.hostsPath)
 	if err != nil {
@@ -87,6 +96,10 @@ func runCommand() error {
 		return o.runPhase(ctx, hosts, flag.Arg(0))
 	}
 	switch flag.Arg(0) {
+	case "enrol":
+		return o.enrolLabs(ctx, hosts)
+	case populatePhase, loadPhase:
+		return o.runLabs(ctx, hosts, flag.Arg(0))
 	case "start":
 		return o.startHost(ctx, hosts)
 	case "init":
@@ -101,7 +114,7 @@ func runCommand() error {
 		}
 		return o.runServers(ctx, hosts)
 	}
-	return errors.New("expected init, run, build, start, write, read, ranges, bench, rebuild or breakdown after the flags")
+	return errors.New("expected init, run, build, start, write, read, ranges, bench, rebuild, enrol, populate, load, profile or breakdown after the flags")
 }
 
 // matchesTargets reports whether the comma-separated targets name server or its group.

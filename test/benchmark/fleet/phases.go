@@ -31,10 +31,11 @@ const (
 
 // phaseRecord is one client's part of a phase.
 type phaseRecord struct {
-	Name       string
-	Start, End time.Time
-	Samples    []bench.Sample
-	Failure    string
+	Name, Host    string
+	Start, End    time.Time
+	Samples       []bench.Sample
+	Failure       string
+	MismatchCount int
 }
 
 // phases are what a client host can measure. client is its index in the hosts file.
@@ -76,13 +77,20 @@ func (o *options) runPhase(ctx context.Context, hosts *hostList, kind string) er
 	if result == nil {
 		return err
 	}
-	record := phaseRecord{Name: strings.TrimSpace(kind + " " + o.label), Start: result.StartTime, End: time.Now(), Samples: result.Samples}
+	return o.writePhaseRecord(o.host, kind, result, err)
+}
+
+// writePhaseRecord stores the result and the error of source, which is a host or one of its processes. It returns all errors.
+func (o *options) writePhaseRecord(source, kind string, result *bench.Result, err error) error {
+	record := phaseRecord{
+		Name: strings.TrimSpace(kind + " " + o.label), Host: o.host, Start: result.StartTime, End: time.Now(), Samples: result.Samples, MismatchCount: result.MismatchCount,
+	}
 	if err = errors.Join(err, result.GetError()); err != nil {
 		record.Failure = err.Error()
 	}
 	log.Printf("%s: %d operations in %.1f s. %s", record.Name, len(record.Samples), record.End.Sub(record.Start).Seconds(), record.Failure)
-	text, err := json.Marshal(record)
-	return errors.Join(err, os.WriteFile(filepath.Join(o.recordDirectory, fmt.Sprint(o.host, "-", record.Name, phaseSuffix)), text, 0o644))
+	text, encodingErr := json.Marshal(record)
+	return errors.Join(err, encodingErr, os.WriteFile(filepath.Join(o.recordDirectory, fmt.Sprint(source, "-", record.Name, phaseSuffix)), text, 0o644))
 }
 
 // runOnFiles calls run with this client's large files, behind a new gateway.

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/provision"
 	"github.com/tinmoor/coset/test/benchmark/harddisk"
 	"github.com/tinmoor/coset/test/benchmark/instrument"
@@ -21,6 +22,22 @@ const gatewayName = "gateway"
 
 // diskParameters are those of make bench-disks.
 var diskParameters = harddisk.Parameters{SeeksPerSecond: 150, BytesPerSecond: 200e6, CacheBytes: 48 << 20, PageLifetime: 10 * time.Second}
+
+// voterDiskParameters have the page cache of a server of 8 GB, which holds the tables of 20 million files.
+var voterDiskParameters = harddisk.Parameters{SeeksPerSecond: 150, BytesPerSecond: 200e6, CacheBytes: 6e9, PageLifetime: time.Hour}
+
+// hasCatalog reports whether the named server is a voter or a learner.
+func (o *options) hasCatalog(name string) bool {
+	_, err := os.Stat(filepath.Join(o.dataDirectory, name, "data", consensus.DatabaseDirectoryName))
+	return err == nil
+}
+
+func selectDiskParameters(hasCatalog bool) harddisk.Parameters {
+	if hasCatalog {
+		return voterDiskParameters
+	}
+	return diskParameters
+}
 
 // listLocalServers returns the names of this host's servers.
 func (o *options) listLocalServers(hosts *hostList) (names []string) {
@@ -54,11 +71,14 @@ func (o *options) readProcessID(name string) (int, error) {
 // writeModelSettings also opens a gateway's control socket, although that process does not use its disk.
 func (o *options) writeModelSettings(name string) error {
 	return instrument.WriteSettings(o.getProcessConfigPath(name),
-		instrument.Settings{DataDirectory: filepath.Join(o.dataDirectory, name, "data"), Disk: diskParameters})
+		instrument.Settings{DataDirectory: filepath.Join(o.dataDirectory, name, "data"), Disk: selectDiskParameters(o.hasCatalog(name))})
 }
 
 // startServer starts a server that outlives this command.
 func (o *options) startServer(ctx context.Context, name string) error {
+	if err := o.writeModelSettings(name); err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(filepath.Join(o.dataDirectory, name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
@@ -82,7 +102,7 @@ func (o *options) startHost(ctx context.Context, hosts *hostList) error {
 		if err := os.CopyFS(filepath.Join(o.dataDirectory, name), os.DirFS(filepath.Join(o.clusterDirectory, "servers", name))); err != nil {
 			return err
 		}
-		if err := errors.Join(o.writeModelSettings(name), o.startServer(ctx, name)); err != nil {
+		if err := o.startServer(ctx, name); err != nil {
 			return err
 		}
 	}
@@ -104,10 +124,13 @@ func (o *options) killProcess(name string) error {
 	return errors.Join(syscall.Kill(processID, syscall.SIGKILL), os.Remove(o.getProcessConfigPath(name)+".pid"))
 }
 
-// loseServers applies -kill and -wipe to this host's servers.
+// loseServers applies -kill, -wipe and -restart to this host's servers.
 func (o *options) loseServers(ctx context.Context, hosts *hostList) error {
 	var servers errgroup.Group
 	for _, name := range o.listLocalServers(hosts) {
+		if matchesTargets(o.restarted, name) {
+			servers.Go(func() error { return o.startServer(ctx, name) })
+		}
 		isWiped := matchesTargets(o.wiped, name)
 		if isWiped || matchesTargets(o.killed, name) {
 			servers.Go(func() error {
