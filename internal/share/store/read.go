@@ -174,10 +174,14 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 	}
 	detectEviction(tracker, file, shareOffset, rows)
 	window := tracker.Prefetch(rows, entry.shareLength, prefetch)
-	// A miss has started the read of the rows, which this one continues without a seek.
-	if last := ranges[len(ranges)-1]; window.IsEmpty() && last.Offset == rows.Start && !rows.IsEmpty() && len(last.Destination) <= regionReadahead &&
-		!disk.ReadCached(file.Fd(), last.Destination, shareOffset+rows.Start) {
-		prefetch(byterange.New(rows.Start, min(rows.End+regionReadahead, entry.shareLength)))
+	// The rows and their readahead are one request, so the page cache is asked only afterwards.
+	if last := ranges[len(ranges)-1]; window.IsEmpty() && last.Offset == rows.Start && s.needsRegionReadahead(id, rows) {
+		region := byterange.New(rows.Start, min(rows.End+regionReadahead, entry.shareLength))
+		if countNearRanges(ranges) == len(ranges) {
+			region.Start = ranges[0].Offset
+		}
+		prefetch(region)
+		s.recordCacheResult(disk.ReadCached(file.Fd(), last.Destination, shareOffset+rows.Start))
 	}
 	if err := s.readEntryRanges(id, entry, ranges); err != nil {
 		return err
@@ -193,6 +197,12 @@ func (s *Store) readExtentRanges(id segment.ID, entry *entry, ranges []ReadRange
 		_ = readFull(file, make([]byte, 1), entry.getShareOffset()+window.End-1)
 	}
 	return nil
+}
+
+// needsRegionReadahead reports whether rows are a short read of an extent that no recent read has requested from the kernel.
+func (s *Store) needsRegionReadahead(id segment.ID, rows byterange.Range) bool {
+	isShort := !rows.IsEmpty() && rows.End-rows.Start <= regionReadahead
+	return isShort && !s.recentRanges.IsRecent(id, rows.End-1)
 }
 
 func detectEviction(tracker *readahead.Tracker, file *openFile, shareOffset int64, rows byterange.Range) {
@@ -283,7 +293,8 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 		ranges = s.takeCachedKeyBlock(&entry, ranges)
 	}
 	// A miss makes the kernel read that range alone, ahead of the one read that covers them all, and ahead of the queue.
-	isCombinable, rows := countNearRanges(ranges) > 1, getLongestRange(ranges)
+	rows := getLongestRange(ranges)
+	isCombinable := countNearRanges(ranges) > 1 || entry.isExtent() && s.needsRegionReadahead(id, rows)
 	if isCombinable && s.requiredCacheHitCount.Load() > 0 || s.queue.IsCongested() && !s.recentRanges.IsRecent(id, rows.Start) {
 		return false
 	}
@@ -316,6 +327,7 @@ func (s *Store) TryReadRanges(id segment.ID, ranges ...ReadRange) bool {
 			// The miss loads the rows, which would hide the eviction from ReadRanges.
 			if tracker != nil {
 				detectEviction(tracker, file, entry.getShareOffset(), rows)
+				s.recentRanges.MarkRecent(id, rows) // Readahead would now be a second request.
 			}
 			return false
 		}
