@@ -36,6 +36,8 @@ const (
 	sendTimeout = time.Minute
 	// phaseTimeout limits a driver's call, which may wait for a seek per segment on a busy disk.
 	phaseTimeout = 2 * time.Minute
+	// After lateDiskTimeout, the reads or writes of a phase are late work of the disk's queue.
+	lateDiskTimeout = phaseTimeout / 4
 	// runTimeout ends a run whose driver has not called for that long.
 	runTimeout = phaseTimeout + requestTimeout
 	// maxPlacementCount limits the placements for which one server keeps a batch or a list of statements. It deals for any.

@@ -17,6 +17,7 @@ func (h *Holder) readParents(ctx context.Context, active *activeRun) error {
 	if err := h.options.Store.CheckHealth(); err != nil {
 		return err
 	}
+	defer h.options.Store.GetQueue().SetDeadline(lateDiskTimeout)()
 	if active.RowOffset == 0 {
 		if err := h.generations.AcceptDecisions(active.batch.Parents); err != nil {
 			return err
@@ -79,6 +80,7 @@ func (h *Holder) storeChildren(ctx context.Context, active *activeRun, children 
 	if err := h.checkProgress(active.series, &active.Plan, true); err != nil {
 		return err
 	}
+	defer h.options.Store.GetQueue().SetDeadline(lateDiskTimeout)()
 	if !active.isForRows() {
 		return h.storeChildKeys(ctx, active, children)
 	}

@@ -32,6 +32,7 @@ type attempt struct {
 	// participants is the result of Plan.ListParticipants.
 	participants []topology.ServerID
 
+	isLate  bool
 	pacer   *pacer
 	inboxes [kindCount]*inbox
 
@@ -82,6 +83,7 @@ func newAttempt(participant *Participant, coordinator topology.ServerID, job *Jo
 		isHelper:     slices.Contains(plan.Helpers, self.Server),
 		isTarget:     slices.Contains(plan.Targets, self.Server),
 		pacer:        participant.newPacer(job.Priority),
+		isLate:       job.IsLate,
 	}
 	if err := a.validateRoles(job); err != nil {
 		return nil, err

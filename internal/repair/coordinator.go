@@ -77,7 +77,7 @@ func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []to
 	defer cancel()
 	members := job.Plan.ListMembers()
 	targetMessage := PrepareEndpoint.NewMessage(job, nil)
-	holderMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, Items: job.Items, Decisions: job.Decisions}, nil)
+	holderMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority, IsLate: job.IsLate, Items: job.Items, Decisions: job.Decisions}, nil)
 	dealerMessage := PrepareEndpoint.NewMessage(&Job{Plan: job.Plan, Priority: job.Priority}, nil)
 	getMessage := func(server topology.ServerID) transport.Message {
 		switch {

@@ -129,6 +129,8 @@ type Job struct {
 	Plan Plan
 	// Priority goes to all participants, for their throttles.
 	Priority throttle.Priority
+	// IsLate means that the rebuild is behind its deadline, so the job may take more of a disk than its clients leave. It goes to the members.
+	IsLate bool `cbor:",omitempty"`
 	// Items goes to the members.
 	Items     []Item               `cbor:",omitempty"`
 	Decisions segment.DecisionList `cbor:",omitzero"`

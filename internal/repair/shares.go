@@ -99,6 +99,14 @@ func (a *attempt) checkStoredShare(item *Item, info store.Info) error {
 	return nil
 }
 
+// runDiskStep is that of the pacer for the job's bytes. It tells the disk's queue if the job is late.
+func (a *attempt) runDiskStep(ctx context.Context, step func(order int64)) error {
+	if a.isLate {
+		defer a.participant.options.Store.GetQueue().SetDeadline(0)()
+	}
+	return a.pacer.runDiskStep(ctx, a.getJobBytes(), step)
+}
+
 // readShares fills a.ranges and a.storedShares, once the throttle admits it. The store checks the fingerprints, and drops all corrupt shares.
 func (a *attempt) readShares(ctx context.Context) error {
 	reads := make([]store.BatchRead, len(a.items))
@@ -106,7 +114,7 @@ func (a *attempt) readShares(ctx context.Context) error {
 		item := &a.items[position]
 		reads[position] = store.BatchRead{ID: item.ID, KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key))}
 	}
-	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.getGenerations().ReadBatch(ctx, order, reads, a.decisions) })
+	err := a.runDiskStep(ctx, func(order int64) { a.getGenerations().ReadBatch(ctx, order, reads, a.decisions) })
 	a.storedShares = make([]store.Info, len(a.items))
 	for position, read := range reads {
 		err, a.storedShares[position] = cmp.Or(err, read.Err, a.checkStoredShare(&a.items[position], read.Info)), read.Info
@@ -124,7 +132,7 @@ func (a *attempt) storeShares(ctx context.Context, modes []store.RepairMode) err
 			KeyBlock: parts.key, Data: parts.data, Offset: item.Offset + int64(len(parts.key)),
 		}
 	}
-	err := a.pacer.runDiskStep(ctx, a.getJobBytes(), func(order int64) { a.getGenerations().WriteRepairedBatch(ctx, order, writes, ids, a.decisions) })
+	err := a.runDiskStep(ctx, func(order int64) { a.getGenerations().WriteRepairedBatch(ctx, order, writes, ids, a.decisions) })
 	for position := range writes {
 		// A segment may die during the job.
 		if !errors.Is(writes[position].Err, store.ErrDead) {

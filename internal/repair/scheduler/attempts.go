@@ -91,6 +91,7 @@ func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *plann
 func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, state *jobState) (*repair.Job, error) {
 	var rotation int
 	var priority throttle.Priority
+	var isLate bool
 	s.withLock(func() {
 		// The disks take jobs in this order, so no two may be equal.
 		s.lastStartNanoseconds = max(s.lastStartNanoseconds+1, time.Now().UnixNano())
@@ -102,12 +103,14 @@ func (s *Scheduler) planJob(run *batchRun, ranges *repair.Ranges, state *jobStat
 			return
 		}
 		priority.RiskLevel, priority.UrgencyLevel = throttle.GetRiskLevel(run.Margin), state.failureCount+run.round.failureCount
-		if s.deadline.isLate {
+		isLate = s.deadline.isLate
+		if isLate {
 			priority.UrgencyLevel++
 		}
 	})
 	job, err := s.newPlanner(run, state.RetryState).BuildJob(run.Batch, ranges, rotation, state.failureCount-state.crashCount)
 	job.Priority = priority
+	job.IsLate = isLate
 	return job, err
 }
 

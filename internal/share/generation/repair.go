@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/share/store"
+	"github.com/tinmoor/coset/internal/share/store/diskqueue"
 	"github.com/tinmoor/coset/internal/share/store/keytable"
 	"github.com/tinmoor/coset/internal/share/store/rowfile"
 )
@@ -24,6 +25,7 @@ func CheckDecided(id segment.ID, own segment.Decision, generation segment.Genera
 // ReadBatch is that of store.Store for the generations of decisions, which must still be the decided ones afterwards.
 // An Info has the mark of a read only if that covers an unverified key block or unverified rows. Its VerifiedLength is that of the rows.
 func (s Store) ReadBatch(ctx context.Context, order int64, reads []store.BatchRead, decisions []segment.Decision) {
+	defer s.shares.GetQueue().SetDeadline(diskqueue.MaxTurnDuration)() // This also covers readOtherRows.
 	s.shares.ReadBatch(ctx, order, reads)
 	var blankIDs []segment.ID
 	for index := range reads {

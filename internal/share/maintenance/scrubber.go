@@ -88,7 +88,13 @@ func (s *DiskScrubber) Run(ctx context.Context) {
 func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
 	reader := s.store.NewBatchReader()
 	defer reader.DropDamaged()
-	waitForRate := s.newPacer(ctx, duration, reader.DropDamaged)
+	var pausedDuration time.Duration
+	waitForRate := s.newPacer(ctx, duration, func(pause time.Duration) {
+		reader.DropDamaged()
+		// The pauses add up to duration, which is half the interval. The pass is late once all else has taken half of the rest.
+		reader.IsLate = time.Since(state.StartedAt)-pausedDuration > duration/2
+		pausedDuration += pause
+	})
 	for {
 		number, ids, err := s.store.ListNextLog(state.LogNumber)
 		if err := cmp.Or(s.store.CheckHealth(), err); err != nil {
@@ -112,7 +118,7 @@ func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration 
 }
 
 // newPacer returns a function that spreads reads of the store's largest size over duration. It starts each pause with onPause.
-func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration, onPause func()) func(length int) error {
+func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration, onPause func(pause time.Duration)) func(length int) error {
 	var owed time.Duration
 	var passRate float64
 	return func(length int) error {
@@ -127,8 +133,8 @@ func (s *DiskScrubber) newPacer(ctx context.Context, duration time.Duration, onP
 			return ctx.Err()
 		}
 		end := time.Now().Add(owed)
+		onPause(owed)
 		owed = 0
-		onPause()
 		return wait.Sleep(ctx, time.Until(end))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/byterange"
@@ -67,6 +68,8 @@ type readStep struct {
 	span   byterange.Range
 	pieces []readPiece
 	file   *openFile
+	// submittedAt is set if no other step of the batch was in progress then.
+	submittedAt time.Time
 }
 
 // readPiece has an offset in its step's file.
@@ -137,6 +140,9 @@ func (s *Store) readSteps(ctx context.Context, order int64, steps []readStep) er
 		for submittedCount < len(steps) && (submittedCount == position || submittedCount < position+idleStepCount && ctx.Err() == nil && !s.queue.HasClients()) {
 			s.queue.Yield()
 			step := &steps[submittedCount]
+			if submittedCount == position && s.queue.HasClients() {
+				step.submittedAt = time.Now()
+			}
 			if step.file, _ = s.acquireFile(step.key); step.file != nil {
 				prefetchRange(step.file, step.span)
 			}
@@ -147,6 +153,9 @@ func (s *Store) readSteps(ctx context.Context, order int64, steps []readStep) er
 		step := &steps[position]
 		for _, piece := range step.pieces {
 			piece.plan.hasFailed = piece.plan.hasFailed || step.file == nil || s.readVerified(step.file, piece) != nil
+		}
+		if !step.submittedAt.IsZero() {
+			s.queue.RecordStep(step.submittedAt)
 		}
 		if step.file != nil {
 			s.files.releaseFile(step.file)

@@ -200,7 +200,7 @@ func (s *Store) getMaxRepairLogBytes() int64 {
 
 func (s *Store) executeRepairCommits(group []*repairCommit) error {
 	var files []*staging.Share
-	records := batch{writeBack: s.writeBack}
+	records := batch{writeBack: s.writeBackLog}
 	for _, commit := range group {
 		files = append(files, commit.files...)
 		for _, added := range commit.records {
@@ -214,6 +214,10 @@ func (s *Store) executeRepairCommits(group []*repairCommit) error {
 	}
 	if err := s.completeFiles(files); err != nil {
 		return err
+	}
+	// The clients' writes wait for appendMutex, so the log's steps wait for their time before it is locked.
+	for range records.length / diskqueue.StepSize {
+		s.queue.Yield()
 	}
 	s.appendMutex.Lock()
 	defer s.appendMutex.Unlock()
@@ -229,13 +233,22 @@ func (s *Store) writeBackStaging(staged *staging.Share, end int64) error {
 
 // writeBack starts to write a range of file to the disk, as background work. The caller has the queue's turn.
 func (s *Store) writeBack(file vfs.File, dirty byterange.Range) error {
+	return s.writeBackSteps(file, dirty, s.queue.Yield)
+}
+
+// writeBackLog is writeBack under appendMutex.
+func (s *Store) writeBackLog(file vfs.File, dirty byterange.Range) error {
+	return s.writeBackSteps(file, dirty, s.queue.YieldBriefly)
+}
+
+func (s *Store) writeBackSteps(file vfs.File, dirty byterange.Range, yieldToClients func()) error {
 	for end := dirty.Start; end < dirty.End; {
 		// SyncTo first waits for the writeback that an earlier call has started.
 		if s.queue.HasClients() {
 			if _, err := file.SyncTo(max(1, end)); err != nil {
 				return err
 			}
-			s.queue.Yield()
+			yieldToClients()
 			end = min(byterange.AlignToBlock(end+diskqueue.StepSize), dirty.End)
 		} else {
 			end = min(byterange.AlignToBlock(end+maxSharedLogBytes), dirty.End)

@@ -177,6 +177,9 @@ func (s *Store) dropRecords(records []record, cause error) {
 // BatchReader reads many shares in turn. It defers the drop of the damaged ones to DropDamaged, which its user must call, because
 // a drop waits for other maintenance and for several syncs, however many shares it covers. It is not safe for concurrent use.
 type BatchReader struct {
+	// IsLate makes the reads of Verify late work of the disk's queue.
+	IsLate bool
+
 	store   *Store
 	damaged map[segment.ID]damagedEntry
 	// isForClient selects readahead and the caches of package readcache.
@@ -235,6 +238,13 @@ func (r *BatchReader) classifyFailure(id segment.ID, failed entry, cause error) 
 	return errcode.New(errcode.Corrupt, "share of segment %s is corrupt: %v", id, cause)
 }
 
+func (r *BatchReader) yieldToClients() {
+	if r.IsLate {
+		defer r.store.queue.SetDeadline(0)()
+	}
+	r.store.queue.Yield()
+}
+
 // Verify is BatchReader.Verify with an immediate drop.
 func (s *Store) Verify(id segment.ID, waitForRate func(length int) error) error {
 	reader := s.NewBatchReader()
@@ -254,7 +264,7 @@ func (r *BatchReader) Verify(id segment.ID, waitForRate func(length int) error) 
 		if err := waitForRate(len(chunk)); err != nil {
 			return err
 		}
-		s.queue.Yield()
+		r.yieldToClients()
 		return r.ReadAt(id, chunk, offset)
 	}); err != nil {
 		return err

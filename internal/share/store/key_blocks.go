@@ -148,7 +148,7 @@ func (s *Store) blankInLog(log *logFile, offsets []int64) error {
 }
 
 func (s *Store) blankInFile(key fileKey, offset int64) error {
-	s.queue.Yield()
+	s.queue.YieldBriefly()
 	file, err := s.reopenForWriting(key)
 	if err != nil {
 		_, err = s.checkRead(err)

@@ -39,6 +39,7 @@ var (
 	serverBytes   = flag.Int("server-bytes", 250e6, "bytes of shares on each server")
 	scenarioNames = flag.String("scenarios", "idle-server,server", "comma-separated list of server, group, renew-keys and renew-rows, each also with the prefix idle-")
 	hasVoters     = flag.Bool("voters", true, "two of the four helpers are voters, whose disks also sync a record of each read; false leaves their catalog out of the disk model")
+	clientLoad    = flag.Float64("client-load", 0.3, "fraction of the disks' time that ranges take")
 	groupCount    = flag.Int("groups", 5, "number of groups; with 10, the shares of 8 placements alternate on each disk")
 )
 
@@ -48,9 +49,7 @@ const (
 	// The shares of an S3 part of 8 MiB, and of a file of 1 GB.
 	partShareBytes, extentShareBytes = 200_000, 24_000_000
 	// Each range costs the disks that serve it one seek.
-	rangeBytes = 150_000
-	// clientLoad is the fraction of the disks' time that ranges take.
-	clientLoad   = 0.3
+	rangeBytes   = 150_000
 	pollInterval = 10 * time.Millisecond
 	// The count of reads over slowReadDuration compares rebuilds of different lengths, which their p99 does not.
 	slowReadDuration = 100 * time.Millisecond
@@ -175,7 +174,7 @@ func (b *testbed) calibrateRate() float64 {
 		before := disk.GetCounters()
 		b.readRanges(ctx, rate)
 		cancel()
-		rate *= min(4, clientLoad*duration.Seconds()/disk.GetCounters().Subtract(before).BusyTime.Seconds())
+		rate *= min(4, *clientLoad*duration.Seconds()/disk.GetCounters().Subtract(before).BusyTime.Seconds())
 	}
 	return rate
 }

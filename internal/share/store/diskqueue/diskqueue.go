@@ -29,12 +29,6 @@ const (
 
 	// clientMemory is the time after a client's operation for which more are expected.
 	clientMemory = time.Second
-	// StepSize is the number of bytes that background work transfers between two calls of Yield.
-	StepSize = 1 << 20
-	// If the clients leave the disk no pause for maxYieldDuration, background work takes forcedStepCount steps in a row. On a hard disk
-	// that is a quarter of the time, and costs one seek.
-	maxYieldDuration = 80 * time.Millisecond
-	forcedStepCount  = 4
 )
 
 // Class selects how long a client's operation may wait.
@@ -55,14 +49,22 @@ type Queue struct {
 	ranker         ranker
 
 	mutex sync.Mutex
-	// clientCount counts the clients' operations that wait or run. It has been above slotCount since congestedAt, if isCongested.
+	// clientCount counts the clients' operations that wait or run. Until congestedAt, background work could explain those that wait.
 	clientCount, slotCount    int
 	congestedAt, lastClientAt time.Time
-	// idle is closed when clientCount falls to 0. It is nil without a waiter.
-	idle chan struct{}
-	// freeStepCount is the number of calls of Yield that do not wait.
-	freeStepCount int
-	isTurnTaken   bool
+	// interactiveWaiterCount counts the interactive reads that wait for a slot.
+	interactiveWaiterCount int
+	// lateWorkCount counts the deadlines that have passed. remainingLateStepCount is the number of further steps in the current row.
+	lateWorkCount, remainingLateStepCount int
+	// addedOperationCount estimates by how many operations the steps have lengthened the clients' queue, since that was last empty.
+	addedOperationCount int
+	// progressAt is the last completion of a client's operation, or the arrival of one at a disk without any.
+	progressAt, lastStepAt time.Time
+	rateLimit              rateLimit
+	// changed is closed when the state may let a step start. It is nil without a waiter.
+	changed chan struct{}
+
+	isTurnTaken bool
 	// turnWaiters is sorted by order.
 	turnWaiters []*turnWaiter
 }
@@ -81,6 +83,10 @@ func New(getServiceTime func() time.Duration) *Queue {
 // or at once if the operation would wait too long. Otherwise the caller must call release. readID is the same on all servers of one read.
 func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byte) (release func(), err error) {
 	var releaseSlot func()
+	if class == InteractiveRead {
+		q.addInteractiveWaiter(+1)
+		defer q.addInteractiveWaiter(-1)
+	}
 	switch congestedFor := q.addClient(+1); {
 	case class == Sync:
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxSyncWait)
@@ -96,7 +102,9 @@ func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byt
 		q.addClient(-1)
 		return nil, err
 	}
+	q.countOperation()
 	return func() {
+		q.recordCompletion(class)
 		releaseSlot()
 		q.addClient(-1)
 	}, nil
@@ -105,10 +113,36 @@ func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byt
 // Bypass counts an operation that does not wait, because it is the only one of its kind and serves many clients.
 func (q *Queue) Bypass() (release func()) {
 	q.addClient(+1)
+	q.countOperation()
 	return func() { q.addClient(-1) }
 }
 
-// addClient returns for how long operations have been waiting without a pause.
+func (q *Queue) countOperation() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.rateLimit.addOperation()
+}
+
+// recordCompletion reports how long the disk has completed nothing. That is a stall only for a small read, and concerns only background work.
+func (q *Queue) recordCompletion(class Class) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if class == InteractiveRead && time.Since(q.lastStepAt) < maxYieldDuration {
+		q.rateLimit.recordWait(time.Since(q.progressAt))
+	}
+	q.progressAt = time.Now()
+}
+
+func (q *Queue) addInteractiveWaiter(delta int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.interactiveWaiterCount += delta
+	if q.interactiveWaiterCount == 0 && q.lateWorkCount > 0 {
+		q.notifyChangeLocked()
+	}
+}
+
+// addClient returns for how long operations have been waiting without a pause, as they would also without background work.
 func (q *Queue) addClient(delta int) (congestedFor time.Duration) {
 	slotCount := int(min(max(targetBacklog/max(1, q.getServiceTime()), minSlotCount), maxSlotCount))
 	q.mutex.Lock()
@@ -117,13 +151,18 @@ func (q *Queue) addClient(delta int) (congestedFor time.Duration) {
 		q.slotCount = slotCount
 		q.slots.SetSlotCount(slotCount)
 	}
+	previousCount := q.clientCount
 	q.clientCount += delta
 	q.lastClientAt = time.Now()
-	if q.clientCount == 0 && q.idle != nil {
-		close(q.idle)
-		q.idle = nil
+	if previousCount == 0 {
+		q.progressAt = q.lastClientAt
 	}
-	if isCongested := q.clientCount > slotCount; !q.isCongested.Swap(isCongested) || !isCongested {
+	if q.clientCount == 0 {
+		q.addedOperationCount = 0
+		q.notifyChangeLocked()
+	}
+	q.isCongested.Store(q.clientCount > slotCount)
+	if min(previousCount, q.clientCount) <= slotCount+q.addedOperationCount {
 		q.congestedAt = q.lastClientAt
 	}
 	return q.lastClientAt.Sub(q.congestedAt)
@@ -136,38 +175,21 @@ func (q *Queue) IsCongested() bool { return q.isCongested.Load() }
 func (q *Queue) HasClients() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.clientCount > 0 || time.Since(q.lastClientAt) < clientMemory
+	return q.hasClientsLocked()
 }
 
-// Yield precedes each step of background work. It waits until no client uses the disk, but not so long that the work starves.
-func (q *Queue) Yield() {
-	q.mutex.Lock()
-	if q.clientCount == 0 || q.freeStepCount > 0 {
-		q.freeStepCount = max(0, q.freeStepCount-1)
-		q.mutex.Unlock()
-		return
-	}
-	if q.idle == nil {
-		q.idle = make(chan struct{})
-	}
-	idle, timer := q.idle, time.NewTimer(maxYieldDuration)
-	q.mutex.Unlock()
-	defer timer.Stop()
-	select {
-	case <-idle:
-	case <-timer.C:
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.freeStepCount = forcedStepCount - 1
-	}
+func (q *Queue) hasClientsLocked() bool {
+	return q.clientCount > 0 || time.Since(q.lastClientAt) < clientMemory
 }
 
 // AcquireTurn waits until the caller is the disk's only background work, so that its runs are not interleaved with others. The lowest
 // order goes first. It returns the cause of ctx's end, or else a function that the caller must call at least once.
+// The work is late from MaxTurnDuration after the call.
 func (q *Queue) AcquireTurn(ctx context.Context, order int64) (release func(), err error) {
 	if ctx.Err() != nil {
 		return nil, context.Cause(ctx)
 	}
+	clearDeadline := q.SetDeadline(MaxTurnDuration)
 	waiter := &turnWaiter{order, make(chan struct{}, 1)}
 	q.mutex.Lock()
 	position, _ := slices.BinarySearchFunc(q.turnWaiters, order, func(other *turnWaiter, order int64) int {
@@ -181,12 +203,14 @@ func (q *Queue) AcquireTurn(ctx context.Context, order int64) (release func(), e
 	select {
 	case <-waiter.granted:
 		return sync.OnceFunc(func() {
+			clearDeadline()
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
 			q.passTurnLocked()
 		}), nil
 	case <-ctx.Done():
 	}
+	clearDeadline()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if position := slices.Index(q.turnWaiters, waiter); position >= 0 {

@@ -88,9 +88,8 @@ func TestOverloadSparesOtherLabsTheVotersLogAndRepair(t *testing.T) {
 		require.LessOrEqual(t, time.Since(start), (minSlotCount+1)*serviceTime, "the wait of an operation outside the queue")
 
 		start = time.Now()
-		for range 2 * forcedStepCount {
-			disk.Yield()
-		}
+		disk.Yield()
+		disk.Yield()
 		require.Equal(t, 2*maxYieldDuration, time.Since(start))
 
 		tasks.Wait()
