@@ -17,8 +17,9 @@ const (
 	// for a slot, which bounds the queue that steps can cause.
 	stepOperationCount     = 2
 	maxAddedOperationCount = minSlotCount + lateStepCount*stepOperationCount
-	// MaxTurnDuration is the time after which a call of background work is late, so that the request that it serves does not time out.
-	MaxTurnDuration = 30 * time.Second
+	// MaxTurnDuration is the time after which a call of background work is late, so that its job does not time out after an hour.
+	// It exceeds the 4 minutes for which a job may wait for those of a higher priority.
+	MaxTurnDuration = 10 * time.Minute
 	// maxBriefYieldDuration limits YieldBriefly.
 	maxBriefYieldDuration = 20 * time.Millisecond
 )
