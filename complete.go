@@ -46,11 +46,11 @@ func (c *Client) CompleteUpload(ctx context.Context, upload Upload, parts []Part
 			}
 		}
 	}
-	if err != nil {
-		return ObjectInfo{}, err
+	info, err := c.finishWrite(ctx, upload.Bucket, upload.Key, options.Conditions, summary, err)
+	if err == nil {
+		c.forgetUpload(upload)
 	}
-	c.forgetUpload(upload)
-	return newObjectInfo(upload.Bucket, upload.Key, *summary), nil
+	return info, err
 }
 
 // commitParts writes the head segment, which seals the metadata and the list of parts, and commits it.

@@ -197,8 +197,5 @@ func (c *Client) commitCopy(ctx context.Context, source *Object, key string, enc
 	if options.Move {
 		c.versions.Remove(bucket, source.info.Key)
 	}
-	if err != nil {
-		return ObjectInfo{}, err
-	}
-	return newObjectInfo(bucket, key, *summary), nil
+	return c.finishWrite(ctx, bucket, key, options.Conditions, summary, err)
 }

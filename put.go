@@ -23,12 +23,12 @@ import (
 // The length need not be known, and memory does not grow with it. Data is kept in memory until the cluster has it, so a
 // stream survives what a file does. If servers that have stored its start are lost before its end, Put writes it again: from data
 // if that can seek, or else from the cluster, which needs the read grant. Otherwise it waits for their repair until the timeout.
+// If they are lost just after the commit, it rewrites the version likewise, in any bucket, and returns the second ID.
 func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, options PutOptions) (ObjectInfo, error) {
 	if err := options.Tags.Validate(); err != nil {
 		return ObjectInfo{}, err
 	}
 	var summary *catalog.VersionSummary
-	isDegraded := false
 	request := upload.ObjectRequest{Hash: options.Hash, CommitVersion: func(ctx context.Context, request catalog.CommitRequest) (err error) {
 		if options.prepareCommit != nil {
 			if options.Conditions, options.Tags, err = options.prepareCommit(ctx); err != nil {
@@ -41,32 +41,36 @@ func (c *Client) Put(ctx context.Context, bucket, key string, data io.Reader, op
 			ctx, cancel = context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
 			defer cancel()
 		}
-		isDegraded = false
-		commitContext := catalogclient.WithDegradedCommits(ctx, func() bool {
-			isDegraded = options.rewriteDimension == 0 && c.canRewriteOwnPut(ctx, bucket)
-			return isDegraded
-		})
-		summary, err = c.commitVersion(commitContext, request, options.Conditions, options.Tags, options.StartedAt)
+		summary, err = c.commitVersion(ctx, request, options.Conditions, options.Tags, options.StartedAt)
 		return err
 	}}
 	if c.CanRead(bucket) {
 		request.ReadStream = c.downloader.ReadStream
 	}
+	// Without the read grant, only data can give the bytes of a degraded version again.
+	var replaced *catalogclient.DegradedCommitError
+	prepareReplacement := func(err error) bool {
+		commit := catalogclient.GetDegradedCommit(err)
+		if commit == nil || options.rewriteDimension > 0 || c.CanRead(bucket) {
+			return false
+		}
+		replaced = commit
+		options.Conditions = c.makeReplacementConditions(commit, commit.Version.TagsID)
+		options.prepareCommit = nil
+		return true
+	}
 	err := c.runWrite(ctx, writeRequest{
 		Bucket: bucket, Binding: segment.Binding{Key: key, Role: segment.RoleObject}, Input: data, SizeHint: options.SizeHint,
-		MinDimension: options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0 || options.isAppend,
+		PrepareReplacement: prepareReplacement,
+		MinDimension:       options.rewriteDimension, HasNestedWrite: len(options.Tags) > 0 || options.isAppend,
 	}, transfer.Trailer{Metadata: options.Metadata}, options.GetTrailingMetadata, func(ctx context.Context, head writeRequest) error {
 		request.WriteRequest = head
 		return c.uploader.WriteObject(ctx, request)
 	})
-	if err != nil {
-		return ObjectInfo{}, err
+	if replaced != nil && err != nil && !errors.Is(err, ErrOutcomeUnknown) {
+		return c.waitForRepair(ctx, bucket, key, replaced)
 	}
-	info := newObjectInfo(bucket, key, *summary)
-	if isDegraded {
-		return c.rewriteDegradedPut(ctx, info)
-	}
-	return info, nil
+	return c.finishWrite(ctx, bucket, key, options.Conditions, summary, err)
 }
 
 // KeyVersion names a version of a key.

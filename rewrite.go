@@ -11,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
+	"github.com/tinmoor/coset/internal/client/transfer"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -67,47 +69,6 @@ func (c *Client) Rewrite(ctx context.Context, bucket, key string, options Rewrit
 		info, err = c.encodeAgain(ctx, object, bucket, key, nil, tags, conditions)
 	}
 	return info, err == nil, err
-}
-
-// canRewriteOwnPut reports whether this client can read a new version in bucket back, and replace it without leaving a kept one.
-func (c *Client) canRewriteOwnPut(ctx context.Context, bucket string) bool {
-	if !c.CanRead(bucket) {
-		return false
-	}
-	info, err := c.StatBucket(ctx, bucket)
-	return err == nil && !info.WriteOnce && info.Versioning == Unversioned
-}
-
-// rewriteDegradedPut finishes a put whose servers were lost between its commit and the reply. It encodes the committed version again,
-// at the dimension that the remaining servers allow. A version that another write has replaced meanwhile needs no margin.
-func (c *Client) rewriteDegradedPut(ctx context.Context, committed ObjectInfo) (ObjectInfo, error) {
-	info, err := c.encodeAtAnyDimension(ctx, committed)
-	if err == nil {
-		return info, nil
-	}
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrPrecondition) {
-		current, statErr := c.Stat(ctx, committed.Bucket, committed.Key)
-		if errors.Is(statErr, ErrNotFound) || statErr == nil && current.Version != committed.Version {
-			return committed, nil
-		}
-	}
-	return ObjectInfo{}, errcode.New(errcode.OutcomeUnknown,
-		"version %s is committed, but servers were lost before its acknowledgement, and it could not be stored again: %v", committed.Version, err)
-}
-
-func (c *Client) encodeAtAnyDimension(ctx context.Context, info ObjectInfo) (ObjectInfo, error) {
-	object, err := c.OpenVersion(ctx, info.Bucket, info.Key, LookupOptions{Version: info.Version})
-	if err != nil {
-		return ObjectInfo{}, err
-	}
-	defer object.Close()
-	tags, err := object.ReadTags(ctx)
-	if err != nil {
-		return ObjectInfo{}, err
-	}
-	minDimension := slices.Min(c.cluster.Credentials.GetConfig().ListWriteDimensions())
-	conditions := Conditions{IfMatch: info.Version, rewriteDimension: minDimension, sourceTags: object.info.TagsID}
-	return c.encodeAgain(ctx, object, info.Bucket, info.Key, nil, tags, conditions)
 }
 
 // rewriteReducedTags is Rewrite for a version whose other segments have the full dimension. It keeps the version's ID.
@@ -258,4 +219,53 @@ func (c *Client) ListReduced(ctx context.Context, bucket, prefix string) iter.Se
 			}
 		}
 	}
+}
+
+// finishWrite takes the result of a put, copy or completion. If servers were lost between the commit and its reply, the version is
+// visible and can no longer be refused. The write then rewrites it at the dimension that remains, or else waits for its repair.
+func (c *Client) finishWrite(ctx context.Context, bucket, key string, conditions Conditions, summary *catalog.VersionSummary, err error) (ObjectInfo, error) {
+	if err == nil {
+		return newObjectInfo(bucket, key, *summary), nil
+	}
+	commit := catalogclient.GetDegradedCommit(err)
+	if commit == nil {
+		return ObjectInfo{}, err
+	}
+	// A write under a prefix grant may be allowed to read. A rewrite must not lower the dimension, nor repeat without a bound.
+	mayRead := c.CanRead(bucket) || !c.cluster.Credentials.GetSelf().CanWrite(bucket)
+	if mayRead && conditions.rewriteDimension == 0 {
+		info, err := c.rewriteDegradedCommit(ctx, bucket, key, commit)
+		if err == nil || errors.Is(err, ErrOutcomeUnknown) {
+			return info, err
+		}
+	}
+	return c.waitForRepair(ctx, bucket, key, commit)
+}
+
+func (c *Client) rewriteDegradedCommit(ctx context.Context, bucket, key string, commit *catalogclient.DegradedCommitError) (ObjectInfo, error) {
+	object, err := c.OpenVersion(ctx, bucket, key, LookupOptions{Version: commit.Version.ID})
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	defer object.Close()
+	tags, err := object.ReadTags(ctx)
+	if err != nil {
+		return ObjectInfo{}, err
+	}
+	return c.encodeAgain(ctx, object, bucket, key, nil, tags, c.makeReplacementConditions(commit, object.info.TagsID))
+}
+
+// makeReplacementConditions takes the ID of the tags that the replacement has.
+func (c *Client) makeReplacementConditions(commit *catalogclient.DegradedCommitError, tagsID TagsID) Conditions {
+	minDimension := slices.Min(c.cluster.Credentials.GetConfig().ListWriteDimensions())
+	return Conditions{IfMatch: commit.Version.ID, rewriteDimension: minDimension, sourceTags: tagsID, replacedCommit: commit}
+}
+
+func (c *Client) waitForRepair(ctx context.Context, bucket, key string, commit *catalogclient.DegradedCommitError) (ObjectInfo, error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, c.engine.Timeout, transfer.ErrTimeout)
+	defer cancel()
+	if err := commit.WaitForRepair(ctx); err != nil {
+		return ObjectInfo{}, err
+	}
+	return newObjectInfo(bucket, key, commit.Version), nil
 }

@@ -205,6 +205,9 @@ var errHeadRefused = errcode.New(errcode.Precondition, "the head of the tags was
 func (c *Client) commitWithTags(
 	ctx context.Context, key string, head *catalog.WrittenSegment, tags Tags, conditions Conditions, commit func(context.Context, *catalog.WrittenSegment) error,
 ) error {
+	if conditions.replacedCommit != nil {
+		conditions.replacedCommit.SignReplacement(head)
+	}
 	if len(tags) == 0 {
 		return commit(ctx, nil)
 	}

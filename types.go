@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/catalogclient"
 )
 
 // Metadata holds name-value pairs of an object. It is sealed inside the coded
@@ -142,6 +143,8 @@ type Conditions struct {
 	movesSource bool
 	// rewriteDimension is set by Rewrite, to the lowest dimension that the write may use.
 	rewriteDimension int
+	// replacedCommit is set if the rewrite belongs to the write that has committed the version IfMatch.
+	replacedCommit *catalogclient.DegradedCommitError
 	// sourceTags is that of the version that a rewrite, a move or an append replaces.
 	sourceTags TagsID
 	// isAppend and fileTime are those of catalog.Condition.

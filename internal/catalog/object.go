@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"crypto/sha256"
+	"slices"
 	"strings"
 	"time"
 
@@ -55,6 +56,10 @@ type WrittenSegment struct {
 	StartMapVersion uint64 `cbor:",omitempty"`
 	// NameProof is the result of segment.WriteKey.SignName for the mutation's key. Without it, no prefix grant covers the segment.
 	NameProof []byte `cbor:",omitempty"`
+	// ReplacementProof, in the head of a rewrite, is the result of segment.WriteKey.SignReplacement for the head that it replaces. It needs format 6.
+	ReplacementProof []byte `cbor:",omitempty"`
+	// WriteKey stays in the writer's process.
+	WriteKey *segment.WriteKey `cbor:"-" json:"-"`
 }
 
 // VersionSummary describes a version without its segments.
@@ -155,6 +160,11 @@ func (m *Mutation) UsesFileTimeOrAppend() bool {
 		condition = m.CompleteUpload.Condition
 	}
 	return m.SetFileTime != nil || condition.FileTime != 0 || condition.IsAppend
+}
+
+// HasReplacementProof reports whether any segment of the mutation has a WrittenSegment.ReplacementProof.
+func (m *Mutation) HasReplacementProof() bool {
+	return slices.ContainsFunc(m.ListWrittenSegments(), func(written *WrittenSegment) bool { return len(written.ReplacementProof) > 0 })
 }
 
 // CommitRequest registers Head and makes it the current version of Key in its descriptor's bucket.

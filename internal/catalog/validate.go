@@ -125,6 +125,7 @@ func (w *WrittenSegment) validateLimits(config *topology.Config, expectedPartNum
 	return cmp.Or(
 		ValidateBucketName(record.Descriptor.Bucket),
 		checkRange("length of the name's proof", len(w.NameProof), 0, segment.NameProofSize),
+		checkRange("length of the replacement's proof", len(w.ReplacementProof), 0, segment.NameProofSize),
 		checkRange("data length", record.DataLength, 0, MaxDataLength),
 		checkRange("trailer length", record.TrailerLength, 0, MaxTrailerLength),
 		checkRange("part number", record.PartNumber, expectedPartNumber, expectedPartNumber),

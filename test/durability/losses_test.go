@@ -15,7 +15,6 @@ import (
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/clustertest"
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
 )
 
@@ -184,33 +183,6 @@ func TestPutsAtTheirCommitSurviveTheLossOfAGroup(t *testing.T) {
 		}
 		require.Positive(f.t, client.GetStatistics().FetchedBytes, "no put has read its version back")
 		f.checkAcknowledgedWrites(writes, lossAfterGroup)
-	})
-}
-
-// Slow lock keepers hold the put between its commit and its reply. Without a lock, the replacement of the lost group's voter does that
-// for the commits that the leader proposes before it notices the loss.
-func TestKnownBugGroupLossFailsAPutAtItsCommit(t *testing.T) {
-	t.Parallel()
-	runWithFixture(t, clustertest.Options{}, func(f *fixture) {
-		ctx := f.t.Context()
-		require.NoError(f.t, f.reader.ConfigureBucket(ctx, bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
-		client := f.openClient("")
-		data := []byte("reads")
-		f.SetDiskFault(memdisk.Fault{Operations: memdisk.Syncs, PathContains: "lock-log", IsBlocked: true}, clustertest.AllServers)
-		var putErr error
-		var running sync.WaitGroup
-		running.Go(func() {
-			options := coset.PutOptions{Conditions: coset.Conditions{Lock: coset.Lock{HasLegalHold: true}}}
-			_, putErr = client.Put(ctx, bucket, "key", bytes.NewReader(data), options)
-		})
-		time.Sleep(3 * time.Second)
-		f.Partition("g01")
-		time.Sleep(3 * time.Second)
-		f.SetDiskFault(memdisk.Fault{}, clustertest.AllServers)
-		running.Wait()
-		knownbug.ExpectFailure(f.t, func(t assert.TestingT) { assert.NoError(t, putErr) })
-		require.ErrorIs(f.t, putErr, coset.ErrOutcomeUnknown)
-		clienttest.RequireData(f.t, f.reader, "key", data)
 	})
 }
 

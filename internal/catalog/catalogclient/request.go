@@ -87,19 +87,25 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mu
 	if err := attachTicket(ctx, call, c.getTicket()); err != nil {
 		return nil, err
 	}
-	isDegradedCommitAccepted := false
-	if accept, isSet := ctx.Value(degradedCommitKey{}).(func() bool); isSet && mutation.Commit != nil {
+	isDegraded := false
+	if ctx.Value(awaitedCommitKey{}) == nil && (mutation.Commit != nil || mutation.CompleteUpload != nil) {
 		call.isFinalError = func(err error) bool {
-			isDegradedCommitAccepted = errors.Is(err, errcode.ErrOutcomeUnknown) && catalog.IsDegradedSourcesError(err) && accept()
-			return isDegradedCommitAccepted
+			isDegraded = errors.Is(err, errcode.ErrOutcomeUnknown) && catalog.IsDegradedSourcesError(err)
+			return isDegraded
 		}
 	}
 	early := c.startEarlyConfirmation(ctx, mutation)
 	for {
 		reply, err := sendMutation(ctx, call)
 		switch {
-		case isDegradedCommitAccepted:
-			return c.fetchStoredResult(ctx, mutation, err)
+		case isDegraded:
+			if commit := c.findDegradedCommit(ctx, mutation, err); commit != nil {
+				return nil, commit
+			}
+			isDegraded = false
+			call.isFinalError = nil
+			call.isAmbiguous = true
+			continue
 		case c.credentials.GetSelf().IsServer() || err == nil && reply.Value.IsProvisional && reply.Value.Code == errcode.Stale:
 			return reply, err
 		case errors.Is(err, errcode.ErrPermission) || errors.Is(err, errcode.ErrInvalid) || err != nil && !isRefusal(err):
@@ -127,24 +133,6 @@ func (c *Client) sendConfirmedMutation(ctx context.Context, mutation *catalog.Mu
 		}
 		call.isAmbiguous = true // The result may have been dropped with its upload epoch.
 	}
-}
-
-type degradedCommitKey struct{}
-
-// WithDegradedCommits returns a context for a Commit whose caller can store its version again. If servers are lost between the commit
-// and its reply, the leader withholds the reply until their repair. Commit then calls accept, and if that returns true, returns the
-// committed version at once, although it violates the write rule.
-func WithDegradedCommits(ctx context.Context, accept func() bool) context.Context {
-	return context.WithValue(ctx, degradedCommitKey{}, accept)
-}
-
-// fetchStoredResult returns the result of mutation on which two voters agree. Without one, the outcome is unknown because of cause.
-func (c *Client) fetchStoredResult(ctx context.Context, mutation *catalog.Mutation, cause error) (*catalog.Reply[catalog.MutationResult], error) {
-	stored, err := queryVoters(ctx, c, catalog.ResultEndpoint, mutation.GetResultReference(), findEqualValue[catalog.StoredResult])
-	if err != nil || stored.Result == nil {
-		return nil, newUnknownOutcomeError(cmp.Or(err, cause))
-	}
-	return &catalog.Reply[catalog.MutationResult]{Value: stored.Result}, nil
 }
 
 // sendMutation returns a reply that is the mutation's one outcome, or an error.
@@ -222,4 +210,58 @@ func (c *Client) encodeRequestLineage() []byte {
 		return nil
 	}
 	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, current.CatalogID), current.Index)
+}
+
+// DegradedCommitError is the errcode.ErrOutcomeUnknown of a Commit or CompleteUpload whose servers were lost between the commit and
+// its reply. The version is visible, but violates the write rule. Its writer rewrites it, or calls WaitForRepair.
+type DegradedCommitError struct {
+	// Version is the result of the commit, on which two voters agree.
+	Version catalog.VersionSummary
+
+	client   *Client
+	mutation catalog.Mutation
+	cause    error
+}
+
+// awaitedCommitKey marks the context of WaitForRepair.
+type awaitedCommitKey struct{}
+
+// GetDegradedCommit returns the DegradedCommitError in the chain of err, or nil.
+func GetDegradedCommit(err error) *DegradedCommitError {
+	var commit *DegradedCommitError
+	errors.As(err, &commit)
+	return commit
+}
+
+// findDegradedCommit follows the leader's error cause. It returns nil unless mutation itself has stored a version.
+func (c *Client) findDegradedCommit(ctx context.Context, mutation *catalog.Mutation, cause error) *DegradedCommitError {
+	stored, err := queryVoters(ctx, c, catalog.ResultEndpoint, mutation.GetResultReference(), findEqualValue[catalog.StoredResult])
+	if err != nil || stored.Result == nil || stored.Result.Code != errcode.OK {
+		return nil
+	}
+	version := stored.Result.Version
+	if version == nil || version.ID != catalog.GetTag(mutation.GetWrittenSegment().Record.Descriptor.ComputeID()) {
+		return nil
+	}
+	return &DegradedCommitError{Version: *version, client: c, mutation: *mutation, cause: newUnknownOutcomeError(cause)}
+}
+
+func (e *DegradedCommitError) Error() string { return e.cause.Error() }
+func (e *DegradedCommitError) Unwrap() error { return e.cause }
+
+// SignReplacement gives head, which belongs to a rewrite of the version, its catalog.WrittenSegment.ReplacementProof.
+func (e *DegradedCommitError) SignReplacement(head *catalog.WrittenSegment) {
+	if e.client.GetCachedMap().HasFormat6() {
+		head.ReplacementProof = e.mutation.GetWrittenSegment().WriteKey.SignReplacement(head.Record.Descriptor.ComputeID())
+	}
+}
+
+// WaitForRepair repeats the commit until the leader acknowledges it, because its shares are back or its version was destroyed.
+// Every error is errcode.ErrOutcomeUnknown.
+func (e *DegradedCommitError) WaitForRepair(ctx context.Context) error {
+	_, err := e.client.executeMutation(context.WithValue(ctx, awaitedCommitKey{}, true), &e.mutation)
+	if err != nil {
+		return errcode.New(errcode.OutcomeUnknown, "version %x is committed, but servers were lost before its acknowledgement: %v", e.Version.ID, err)
+	}
+	return nil
 }

@@ -78,6 +78,11 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 			return nil, errcode.New(errcode.Invalid, "%v", err)
 		}
 	}
+	if mutation.HasReplacementProof() {
+		if err := s.getMap().RequireFormat6("the replacement of an unacknowledged version"); err != nil {
+			return nil, errcode.New(errcode.Invalid, "%v", err)
+		}
+	}
 	// The state machine refuses the others, with a more exact cause.
 	if current := s.options.Credentials.GetConfig(); config != nil && config.Serial > current.Serial && current.CheckSuccessor(config) == nil {
 		if err := s.host.CheckConfig(config); err != nil {

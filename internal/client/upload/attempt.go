@@ -177,7 +177,7 @@ func (a *attempt) getWrittenSegment() catalog.WrittenSegment {
 func (a *attempt) describeSegmentLocked(acknowledgements []topology.DiskID) catalog.WrittenSegment {
 	return catalog.WrittenSegment{
 		Record: a.record, Acknowledgements: acknowledgements, HasResentShares: a.hasResentShares, StartMapVersion: a.clusterMap.Version,
-		NameProof: a.getNameProof(),
+		NameProof: a.getNameProof(), WriteKey: a.writeKey,
 	}
 }
 

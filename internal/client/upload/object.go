@@ -100,6 +100,11 @@ func (u *Uploader) writePieces(ctx context.Context, in *input, request ObjectReq
 	if errors.Is(err, errStreamDegraded) {
 		return writer.repeatStream(ctx, in, request, upload, part)
 	}
+	if err != nil && in.seeker != nil && request.startsReplacement(err) {
+		cancel()
+		request.Hash = nil
+		return u.writeFromStart(ctx, in, request)
+	}
 	if err != nil && !errors.Is(err, errcode.ErrOutcomeUnknown) {
 		writer.abortStream(upload)
 	}
@@ -123,11 +128,7 @@ func (w *extentWriter) repeatStream(ctx context.Context, in *input, request Obje
 		if err := u.catalog.AbortUpload(abortContext, upload); err != nil {
 			return errcode.New(errcode.Unavailable, "nothing was stored: %v; send it again", err)
 		}
-		if err := in.rewind(); err != nil {
-			return err
-		}
-		request.Input = in.seeker
-		return u.WriteObject(ctx, request)
+		return u.writeFromStart(ctx, in, request)
 	}
 	defer w.abortStream(upload)
 	reader, err := request.ReadStream(ctx, upload, *part)
@@ -139,10 +140,20 @@ func (w *extentWriter) repeatStream(ctx context.Context, in *input, request Obje
 	return u.WriteObject(ctx, request)
 }
 
+// writeFromStart requires that in can seek.
+func (u *Uploader) writeFromStart(ctx context.Context, in *input, request ObjectRequest) error {
+	if err := in.rewind(); err != nil {
+		return err
+	}
+	request.Input = in.seeker
+	return u.WriteObject(ctx, request)
+}
+
 // writeStreamHead commits a stream. If its extents violate the write rule, it returns errStreamDegraded if canRepeat, and otherwise waits for their repair.
 func (u *Uploader) writeStreamHead(ctx context.Context, request ObjectRequest, upload catalog.UploadReference, part *catalog.Part, canRepeat bool) error {
 	encoded, head := manifest.Encode([]catalog.Part{*part}), request.WriteRequest
 	head.Binding.Upload, head.Input, head.SizeHint = upload.ID, bytes.NewReader(encoded.Payload), 0
+	head.PrepareReplacement = nil // The input of the head is only the manifest.
 	head.GetTrailer = func() (transfer.Trailer, error) {
 		trailer, err := request.GetTrailer()
 		trailer.Manifest = encoded.Root

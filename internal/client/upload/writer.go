@@ -33,8 +33,15 @@ type WriteRequest struct {
 	GetTrailer func() (transfer.Trailer, error)
 	// Commit registers the segment. After errcode.ErrStale, the write starts again.
 	Commit func(context.Context, catalog.WrittenSegment) error
+	// PrepareReplacement, unless nil, is called with the error of Commit if Input can be read again. If it returns true, Commit has
+	// stored a version without its margin, and the write starts again to replace that.
+	PrepareReplacement func(error) bool
 	// HasNestedWrite means that Commit writes another segment, which has its own timeout and must not wait for this one's memory.
 	HasNestedWrite bool
+}
+
+func (r *WriteRequest) startsReplacement(err error) bool {
+	return r.PrepareReplacement != nil && r.PrepareReplacement(err)
 }
 
 // WriteSegment encodes request.Input, stores its shares and commits them. It retries with a new ID,
@@ -71,7 +78,14 @@ func (u *Uploader) writeInput(ctx context.Context, in *input, request WriteReque
 		a, err := u.runAttempt(ctx, in, &request, deadline, retryCount == 0 && in.sizeHint >= 0 && in.sizeHint <= maxGroupedSize)
 		if err == nil || errors.Is(err, errcode.ErrOutcomeUnknown) {
 			a.stopRenewals()
-			return err
+			if err == nil || !in.canRewind() || !request.startsReplacement(err) {
+				return err
+			}
+			if err := in.rewind(); err != nil {
+				return err
+			}
+			deadline.Restart(wait.GetMonotonicTime())
+			continue
 		}
 		if errors.Is(err, errcode.ErrNoSpace) && !in.hasFailed.Load() && in.canRewind() && a.canUseOtherPlacement(retryCount) {
 			err = errcode.New(errcode.Unavailable, "%v", err)

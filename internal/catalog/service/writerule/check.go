@@ -104,10 +104,23 @@ func (c *Check) ConfirmResult(ctx context.Context, result *catalog.MutationResul
 	if err == nil {
 		err = getWorstState(c.listSegments()).GetError(mutation.DescribeAccess().Key)
 	}
-	if err != nil {
+	if err != nil && !c.isVersionDestroyed(result) {
 		return errcode.New(errcode.OutcomeUnknown, "the catalog has committed the write, but cannot acknowledge it: %v", err)
 	}
 	return nil
+}
+
+// isVersionDestroyed reports whether another mutation has destroyed the version that result has stored. It then needs no margin.
+func (c *Check) isVersionDestroyed(result *catalog.MutationResult) (isDestroyed bool) {
+	mutation := &c.request.Mutation
+	if result.Code != errcode.OK || result.Version == nil || mutation.Commit == nil && mutation.CompleteUpload == nil {
+		return false
+	}
+	access := mutation.DescribeAccess()
+	err := c.leader.ReadState(func(view *queries.View) {
+		isDestroyed = view.FindVersionRecord(access.Bucket, access.Key, result.Version.ID) == nil && !isMoved(view, mutation, result.Version.ID)
+	})
+	return err == nil && isDestroyed
 }
 
 // collectSources sets c.sources. It returns the states of the request, in which catalog.SourcesUnknown marks each version that it has skipped.

@@ -107,3 +107,23 @@ func listManifestSources(manifest *catalog.ManifestSummary) []segment.ID {
 	}
 	return ids
 }
+
+// isMoved reports whether a move has given the segments of the version id, which a commit or a completion has stored, another key.
+func isMoved(view *queries.View, mutation *catalog.Mutation, id catalog.Tag) bool {
+	var manifest *catalog.ManifestSummary
+	if mutation.Commit != nil {
+		manifest = mutation.Commit.Manifest
+	} else {
+		manifest = mutation.CompleteUpload.Manifest
+	}
+	lastSource := mutation.GetWrittenSegment().Record.Descriptor.ComputeID()
+	if manifest != nil && len(manifest.Sources) > 0 {
+		lastSource = manifest.Sources[len(manifest.Sources)-1].ID
+	} else if mutation.CompleteUpload != nil {
+		// A list of parts from before the end of the upgrade has only their tags, so a move cannot be excluded.
+		return true
+	}
+	return slices.ContainsFunc(view.ListReferences(lastSource), func(reference queries.Reference) bool {
+		return reference.IsMoved && catalog.GetTag(reference.Head) == id
+	})
+}
