@@ -23,4 +23,14 @@ It also [deleted an overwritten key](../bugs/restore/restore-deletes-overwritten
 
 `TestAllFeaturesKeepTheInvariantsOfSharedSegments` runs copies, moves, tags, locks, purges, uploads, renewals, two backups and two restores on the state machine, and plays the servers. After each step, whatever is in use
 must be registered and stored, and every segment must have an owner. With 1,200 seeds it found three mistakes of this design: the merge compared the wrong dates when the backup had an undelete, it promoted a locked version that an unlogged one had replaced,
-and an inserted copy displaced the only record of a file that had left its key. So a logged copy also logs up to 64 such files. It does not model shares, so it misses the faults of moves and of key blocks.
+and an inserted copy displaced the only record of a file that had left its key. So a logged version also logs such files. The model does not model shares, so it misses the faults of moves and of key blocks.
+
+## Finding the displaced files
+
+| Option | Why not |
+|---|---|
+| Scan the key's history and former files, up to a count | Built first. It [lost files](../bugs/restore/restore-displaces-renamed-file.md) beyond the count, and each new way to become current needed its own call |
+| Continue that scan in tasks, with a cursor | Each logged write of a key scans its whole history again, which is quadratic |
+| Log the kept users of a displaced file too | The merge would replace their keys' current versions by delete markers |
+| Log every undelete and promotion | An `undelete -r` would leave all its names with the keepers |
+| **An index of shared files by key, which each entry of the log consumes** | Chosen. A file is visited once, and the only trigger is `logVersion` |

@@ -68,6 +68,10 @@ func (t *execution) runDueTasks(budget int) int {
 			t.LogDeferredVersion(due.Unlogged)
 		} else if due.UncheckedLockRange != nil {
 			budget = t.CheckLockLog(*due.UncheckedLockRange, budget)
+		} else if due.DisplacingKey != nil {
+			t.DisplaceFiles(*due.DisplacingKey)
+		} else if due.FirstUnindexedReference != nil {
+			budget = t.IndexReferences(due.FirstUnindexedReference, budget)
 		} else if due.Grant != nil {
 			t.ForgetGrant(due.Grant)
 		} else if due.Trim != nil {

@@ -185,15 +185,16 @@ func (m *featureModel) requireRestoredFiles(backup featureBackup, lastVersions [
 }
 
 // requireCurrentVersions checks that each key and each file of backup that has had a current version after every later step has one
-// after the restore. The replacement of a locked version is repeated without its successor, so keys with locks are exempt.
+// after the restore. The replacement of a locked version is repeated without its successor, so keys with locks are exempt,
+// but their files are not.
 func (m *featureModel) requireCurrentVersions(backup featureBackup) {
 	steps := m.steps[backup.stepCount:]
 	restored := m.listVersions()
-	requireCurrent := func(isSelected func(featureVersion) bool, description string) {
+	requireCurrent := func(isSelected func(featureVersion) bool, exemptsLocks bool, description string) {
 		isCurrent := func(version featureVersion) bool { return version.isCurrent && isSelected(version) }
 		isLocked := func(version featureVersion) bool { return version.Lock != objectlock.Lock{} && isSelected(version) }
 		isExempt := func(versions []featureVersion) bool {
-			return !slices.ContainsFunc(versions, isCurrent) || slices.ContainsFunc(versions, isLocked)
+			return !slices.ContainsFunc(versions, isCurrent) || exemptsLocks && slices.ContainsFunc(versions, isLocked)
 		}
 		if !slices.ContainsFunc(steps, isExempt) {
 			require.True(m, slices.ContainsFunc(restored, isCurrent), "%s has no current version", description)
@@ -203,9 +204,9 @@ func (m *featureModel) requireCurrentVersions(backup featureBackup) {
 		if !version.isCurrent {
 			continue
 		}
-		requireCurrent(func(other featureVersion) bool { return other.key == version.key }, version.key)
+		requireCurrent(func(other featureVersion) bool { return other.key == version.key }, true, version.key)
 		if file := m.files[version.Head]; !m.purgedFiles[file] {
-			requireCurrent(func(other featureVersion) bool { return m.files[other.Head] == file }, "the file of "+version.key)
+			requireCurrent(func(other featureVersion) bool { return m.files[other.Head] == file }, false, "the file of "+version.key)
 		}
 	}
 }
@@ -240,4 +241,5 @@ func (m *featureModel) requireCompleteErasure() {
 	m.observeStep()
 	require.Equal(m, len(m.uploadEpochs), len(m.erased), "the number of erased segments")
 	require.Zero(m, m.countRecords(schema.TableReference)+m.countRecords(schema.TableFormerKey)+m.countRecords(schema.TableKeptTags))
+	require.Zero(m, m.countRecords(schema.TableSharedFile)+m.countRecords(schema.TableDisplacedFile))
 }

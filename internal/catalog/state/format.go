@@ -16,6 +16,7 @@ func (t *execution) initializeCluster(initialization *commands.Initialization, f
 		t.EditCluster().Map.CatalogFormat = format
 		if t.HasFormat6() {
 			t.ScheduleLockLogCheck()
+			t.ScheduleReferenceIndexing()
 		}
 	}
 	if t.Cluster.ClusterID != initialization.ClusterID {

@@ -293,6 +293,15 @@ func TestRestoreErasesNothingBeforeTheLockSurvey(t *testing.T) {
 	}
 }
 
+// getLastLockRecordOfKey skips the entries of other keys, such as those that share the sources of a locked version.
+func (h *harness) getLastLockRecordOfKey(copied copiedLockLog, key string) *schema.LockRecord {
+	copied = maps.Clone(copied)
+	for h.getLastLockRecord(copied).Key != key {
+		delete(copied, slices.Max(slices.Collect(maps.Keys(copied))))
+	}
+	return h.getLastLockRecord(copied)
+}
+
 func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
 	for _, change := range []string{"purge", "partial erasure", "same last part", "purged original"} {
 		t.Run(change, func(t *testing.T) {
@@ -337,7 +346,7 @@ func TestBackupThatConflictsWithALockedVersionErasesNothing(t *testing.T) {
 				}
 				h.lockKey(lockedKey, 9*lockTestDay)
 			})
-			record := h.getLastLockRecord(copied)
+			record := h.getLastLockRecordOfKey(copied, lockedKey)
 			require.ErrorContains(t, h.tryMergeLocks(copied), fmt.Sprintf("%x of %q", catalog.GetTag(record.Object.Head), lockedKey))
 			h.requireNoErasure(record)
 			h.requireCode(errcode.Unavailable, catalog.Mutation{ReleaseLostShares: new(catalog.Empty)})

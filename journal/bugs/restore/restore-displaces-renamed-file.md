@@ -1,17 +1,21 @@
 # A restore lost a renamed file whose old name had a logged version
 
-**Found by** a tester (a model), in two forms. The model of all features then found the forms with locks and undeletes.
+**Found by** a tester (a model), in two forms. The models of all features and of renames then found the forms with locks, undeletes and promotions.
 
 **Symptom.** After a backup, `current` was renamed to `previous`, and a copy from another bucket or a locked version took its key. After the restore `previous` did not exist.
 With versioning the file was a kept version, which expired. Without, it was lost if a second copy had been deleted.
 
 **Cause.** Only one user of the displaced file was logged, and only for an encoded copy in a bucket without versioning.
+The first fix scanned the key's former files at three call sites. It ended after 64 files, missed the promotion by a delete with a version ID, and missed a user that was not current at that time.
 
-**Fix.** `logRenamedPredecessors` logs every current user, also of kept versions, and also follows a first lock and the undelete of a logged version.
-The first form of this fix lost a file when a logged user was destroyed beside an unlogged kept one (seed 2228). The restore now keeps such a user as a kept version, without tags that are newer than the backup (seed 1950).
+**Fix.** Each reference adds its file to an index under its key. Every entry of the lock log consumes the key's part of that index, in tasks if it is long, and marks those files as displaced.
+Every version of a displaced file is logged while it is current. So is the successor of a logged copy by a promotion, and a kept version that becomes current again, or is copied, if its file was ever encoded again (seeds 162, 1216 and 1334).
+A task indexes the references of format 5 after the upgrade.
 
-**Cost.** Each such command scans the key's former files, and may log up to 3,000 versions. Those that do not fit in it follow as tasks.
+An earlier form lost a file when a logged user was destroyed beside an unlogged kept one (seed 2228). The restore keeps such a user as a kept version, without tags that are newer than the backup (seed 1950).
 
-**What remains.** The scan ends after 64 former files or 2,000 references. It does not follow the promotion of a logged version by a delete with a version ID, and it misses a user that is not current at that time.
+**Cost.** One more record for each key of a file with copies, and one seek for each entry of the lock log. The lock of one copy now logs the others too.
 
-**Tests.** `TestRestoreKeepsTheRemainingCopyOfADisplacedFileCurrent`, `TestRestoreKeepsARenamedFileCurrentThatALockedVersionHasDisplaced`, and `requireCurrentVersions` in the model of all features.
+**What remains.** The keepers get the entries within a second of their command. Above 1,250 references, a catalog that is lost during the following ticks has logged only some of the files.
+
+**Tests.** `restore_renames_test.go`. Of 1,500 seeds of `TestRestoreKeepsFilesCurrentAcrossRandomRenames`, 13 failed with the first fix.

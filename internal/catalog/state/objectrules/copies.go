@@ -19,6 +19,8 @@ type preparedCopy struct {
 	original   *schema.ObjectRecord
 	lastSource segment.ID
 	references []queries.Reference
+	// isOriginalKept means that original is not the current version of its key.
+	isOriginalKept bool
 }
 
 // prepareCopy checks the original of a copy, and gives object its size and charge. It changes no record.
@@ -57,7 +59,7 @@ func (t *Rules) prepareCopy(bucket *schema.BucketRecord, request *catalog.Commit
 	if t.LoadRecord(schema.MakeGrantCountKey(bucket.Name), new(int)) && slices.ContainsFunc(sources, isUnnamed) {
 		return nil, errcode.New(errcode.InvalidPart, "bucket %q has prefix grants, and a source has no name statement for key %q", bucket.Name, request.Key)
 	}
-	prepared := &preparedCopy{request: request, original: original, lastSource: sources[len(sources)-1]}
+	prepared := &preparedCopy{request: request, original: original, lastSource: sources[len(sources)-1], isOriginalKept: entry != nil}
 	if prepared.references = t.ListReferences(prepared.lastSource); len(prepared.references) >= catalog.MaxReferenceCount {
 		return nil, errcode.New(errcode.InvalidPart, "the segments of key %q have had %d users", from.Key, len(prepared.references))
 	}
@@ -109,7 +111,7 @@ func (c *preparedCopy) listReleasedCharges(bucket *schema.BucketRecord) []schema
 func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *schema.ObjectRecord) {
 	from := c.request.Original
 	// A restore repeats the deletion of a logged original, and so needs the copy.
-	if c.original.LockSequence != 0 || c.original.IsLoggedCopy {
+	if isLogged(c.original) || t.isDisplaced(c.lastSource) || c.isOriginalKept && t.isReinstatementLogged(c.lastSource) {
 		t.markLoggedCopy(object)
 	}
 	if len(c.references) > 0 {
@@ -119,9 +121,9 @@ func (t *Rules) storeCopy(bucket *schema.BucketRecord, c *preparedCopy, object *
 			object.PartList = t.AllocateSequence()
 			t.StoreRecord(schema.MakeKey(schema.TablePart, object.PartList, 1), &schema.PartRecord{ID: c.lastSource})
 		}
-		t.StoreRecord(schema.MakeReferenceKey(c.lastSource, c.original.Head), &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsOriginal: true})
+		t.storeReference(bucket.Name, c.lastSource, c.original.Head, &schema.ReferenceRecord{Key: from.Key, PartList: object.PartList, IsOriginal: true})
 	}
-	t.StoreRecord(schema.MakeReferenceKey(c.lastSource, object.Head), &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
+	t.storeReference(bucket.Name, c.lastSource, object.Head, &schema.ReferenceRecord{Key: c.request.Key, PartList: object.PartList})
 	t.nameSharingCopy(c.lastSource, bucket.Name, c.request.Key)
 	if from.IsMoved {
 		isOriginal := !t.RequireSegment(c.original.Head).Record.Descriptor.IsCopy
@@ -159,8 +161,12 @@ func (t *Rules) hasSharedPurge(bucket string, lastSource segment.ID, references 
 // removeReferences follows the death of lastSource.
 func (t *Rules) removeReferences(bucket string, lastSource segment.ID, references []queries.Reference) {
 	t.endCopyMember(lastSource)
+	if len(references) > 0 {
+		t.DeleteRecord(schema.MakeDisplacedFileKey(lastSource))
+	}
 	for _, reference := range references {
 		t.DeleteRecord(schema.MakeReferenceKey(lastSource, reference.Head))
+		t.DeleteRecord(schema.MakeRetirementKey(schema.TableSharedFile, bucket, reference.Key, lastSource))
 		t.DeleteRecord(schema.MakeRetirementKey(schema.TableFormerKey, bucket, reference.Key, lastSource))
 		if key := schema.MakeRetirementKey(schema.TablePurged, bucket, reference.Key, lastSource); t.LoadRecord(key, new(schema.PurgedRecord)) {
 			t.StoreRecord(key, &schema.PurgedRecord{Key: reference.Key, IsDead: true})

@@ -117,6 +117,9 @@ func (t *Rules) promoteNewestVersion(bucket *schema.BucketRecord, key string, de
 	if entry := t.FindNewestHistoryEntry(bucket.Name, key); entry != nil && entry.Object != nil && t.FindObject(bucket.Name, key) == nil {
 		replacedAt := cmp.Or(entry.ReplacedAt, destroyed.GetStartTime())
 		t.recordDestroyedPeriod(bucket, key, schema.Period{Start: replacedAt, End: t.getChangeTime(bucket, key)})
+		if !t.isMerging {
+			t.markReinstatedVersion(bucket.Name, key, destroyed.Object, entry.Object)
+		}
 		t.removeHistoryEntry(bucket, entry)
 		if replacedAt/dateResolution <= entry.Object.ModifiedAt/dateResolution {
 			entry.Object.HasAmbiguousDate = true

@@ -1,7 +1,6 @@
 package objectrules
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -112,6 +111,7 @@ func (t *Rules) logVersion(bucket *schema.BucketRecord, entry *schema.HistoryRec
 		}
 	}
 	object.LockSequence = t.appendLockRecord(bucket, record, object.LockSequence)
+	t.loggedKeys = append(t.loggedKeys, catalog.KeyReference{Bucket: bucket.Name, Key: entry.Key})
 }
 
 // changedVersion is a version of the lock log that the command has written, retagged, replaced, reinstated or destroyed.
@@ -146,96 +146,36 @@ func (t *Rules) markSuccessor(previous, object *schema.ObjectRecord) {
 	}
 }
 
-// These bound the former files, and the references to their sources, that one call of logRenamedPredecessors visits.
-const (
-	maxPredecessorCount      = 64
-	maxVisitedReferenceCount = 2 * catalog.MaxReferenceCount
-)
-
-// logRenamedPredecessors follows the first entry, or the undelete, of a logged version of key. A restore puts that in place of the
-// backup's version, which may be the only record of a file that has other names now. So the versions with those names are logged too,
-// and in turn the predecessors of their keys.
-func (t *Rules) logRenamedPredecessors(bucket *schema.BucketRecord, key string) {
-	if !t.HasFormat6() || !t.mayHaveBackup() {
-		return
-	}
-	predecessorCount := 0
-	referenceCount := 0
-	isVisited := map[segment.ID]bool{}
-	for keys := []string{key}; len(keys) > 0; keys = keys[1:] {
-		for lastSource := range t.scanPredecessors(bucket.Name, keys[0]) {
-			if !isVisited[lastSource] {
-				isVisited[lastSource] = true
-				references := t.ListReferences(lastSource)
-				referenceCount += len(references)
-				keys = append(keys, t.logCurrentUsers(bucket.Name, references)...)
-			}
-			predecessorCount++
-			if predecessorCount == maxPredecessorCount || referenceCount >= maxVisitedReferenceCount {
-				return
-			}
-		}
-	}
-}
-
-// scanPredecessors yields the last source of each kept version of key, newest first, and then of each destroyed one that has a record.
-func (t *Rules) scanPredecessors(bucket, key string) iter.Seq[segment.ID] {
-	return func(yield func(segment.ID) bool) {
-		entryCount := 0
-		for entry := range t.ScanEntriesAbove(bucket, key, 0) {
-			if entry.Sequence != 0 && entry.Object != nil && !yield(t.FindLastSource(entry.Object.Head, entry.Object.PartList)) {
-				return
-			}
-			// Delete markers yield nothing, so the caller's bound does not cover them.
-			entryCount++
-			if entryCount > 2*maxPredecessorCount {
-				break
-			}
-		}
-		for _, table := range []byte{schema.TableFormerKey, schema.TableRetired} {
-			prefix := schema.MakeNamePrefix(table, bucket, key)
-			for recordKey, former := range queries.ScanRecords[schema.RetiredRecord](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
-				if !yield(t.FindLastSource(schema.GetLastSegmentID(recordKey), former.PartList)) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// logCurrentUsers makes a logged copy of each current version in references, because any of them may outlast the others. It returns
-// the keys of those that were none before.
-func (t *Rules) logCurrentUsers(bucket string, references []queries.Reference) (keys []string) {
-	for _, reference := range references {
-		if reference.IsEnded {
-			continue
-		}
-		object := t.FindObject(bucket, reference.Key)
-		if object == nil || object.Head != reference.Head || object.IsLoggedCopy {
-			continue
-		}
-		t.markLoggedCopy(object)
-		t.StoreRecord(schema.MakeObjectKey(bucket, reference.Key), object)
-		// The backup may have an undeleted version as a kept one.
-		t.markVersionChanged(bucket, reference.Key, object, len(object.Aliases) > 0)
-		keys = append(keys, reference.Key)
-	}
-	return keys
+// isLogged reports whether object, which may be nil, belongs in the lock log.
+func isLogged(object *schema.ObjectRecord) bool {
+	return object != nil && (object.LockSequence != 0 || object.IsLoggedCopy)
 }
 
 // markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.
 func (t *Rules) markVersionChanged(bucket, key string, object *schema.ObjectRecord, wasKept bool) {
-	if object != nil && (object.LockSequence != 0 || object.IsLoggedCopy) && t.HasFormat6() {
+	if isLogged(object) && t.HasFormat6() {
 		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept, t.isPurging})
 	}
 }
 
 // LogChangedVersions ends a command. It logs the state in which that has left each changed version, so that a restore does not bring
-// back one that was deleted. The current ones come first, so a restore finds the others replaced already, and adds no delete marker.
+// back one that was deleted. Each entry can displace files, whose versions are logged in turn.
 func (t *Rules) LogChangedVersions() {
+	for len(t.changedVersions)+len(t.loggedKeys) > 0 {
+		t.logVersions(t.changedVersions)
+		t.changedVersions = nil
+		for _, key := range slices.Compact(t.loggedKeys) {
+			t.DisplaceFiles(key)
+		}
+		t.loggedKeys = nil
+	}
+}
+
+// logVersions logs the current versions first, so a restore finds the others replaced already, and adds no delete marker.
+func (t *Rules) logVersions(changes []changedVersion) {
 	var versions []changedVersion
 	indexes := map[segment.ID]int{}
-	for _, changed := range t.changedVersions {
+	for _, changed := range changes {
 		if index, exists := indexes[changed.object.Head]; exists {
 			changed.wasKept = changed.wasKept || versions[index].wasKept
 			versions[index] = changed
@@ -286,7 +226,7 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 }
 
 // mayHaveUnloggedCopy reports whether a version that the log lacks may share the sources of the destroyed version object. That is a
-// copy from before its first lock, or one that was not current when logCurrentUsers logged object.
+// copy from before its first lock, or one that was not current when displaceFile logged object.
 func (t *Rules) mayHaveUnloggedCopy(bucket *schema.BucketRecord, object *schema.ObjectRecord) bool {
 	if object.IsLoggedCopy && bucket.Versioning == catalog.Unversioned {
 		return false

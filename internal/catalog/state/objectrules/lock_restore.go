@@ -24,6 +24,7 @@ func (t *Rules) MergeLocks(survey *commands.LockSurvey) {
 	}
 	logState.SkippedSequence = max(logState.SkippedSequence, survey.SkippedSequence)
 	t.StoreRecord(schema.LockLogStateKey, &logState)
+	t.isMerging = true
 	defer t.sortHistories(survey.Records)
 	for index, record := range survey.Records {
 		if record.RetiredDisk != nil {
@@ -136,8 +137,7 @@ func (t *Rules) mergeDestruction(bucket *schema.BucketRecord, entry *schema.Hist
 	}
 	t.destroyAliases(bucket, entry.Key, entry.Object.Aliases)
 	// The promotion of a logged version would have preceded record. So one that the log lacks has replaced it.
-	if latest := t.FindLatestEntry(bucket.Name, entry.Key); latest != nil && latest.Sequence != 0 && latest.Object != nil &&
-		(latest.Object.LockSequence != 0 || latest.Object.IsLoggedCopy) {
+	if latest := t.FindLatestEntry(bucket.Name, entry.Key); latest != nil && latest.Sequence != 0 && isLogged(latest.Object) {
 		t.addDeleteMarker(bucket, entry.Key)
 	}
 	t.promoteNewestVersion(bucket, entry.Key, entry)
@@ -344,7 +344,7 @@ func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRe
 	head, sources := &record.Segments[0].Record, record.Segments[1:]
 	lastSource, partList := getLastSource(record), t.findExistingPartList(record)
 	if other := t.findOtherCompletion(record); other != nil {
-		t.StoreRecord(schema.MakeReferenceKey(lastSource, other.Head), &schema.ReferenceRecord{Key: record.Key, PartList: other.PartList, IsOriginal: true})
+		t.storeReference(bucket.Name, lastSource, other.Head, &schema.ReferenceRecord{Key: record.Key, PartList: other.PartList, IsOriginal: true})
 	}
 	references, original := t.ListReferences(lastSource), t.findOriginal(record)
 	if partList == 0 && len(sources) > 0 {
@@ -362,12 +362,12 @@ func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRe
 	}
 	if len(references) == 0 && head.Descriptor.IsCopy {
 		reference := &schema.ReferenceRecord{Key: record.OriginalKey, PartList: partList, IsOriginal: true, IsEnded: original == nil}
-		if t.StoreRecord(schema.MakeReferenceKey(lastSource, record.OriginalHead), reference); original == nil {
+		if t.storeReference(bucket.Name, lastSource, record.OriginalHead, reference); original == nil {
 			t.StoreRecord(schema.MakeRetirementKey(schema.TableFormerKey, bucket.Name, reference.Key, lastSource), &schema.RetiredRecord{Key: reference.Key})
 		}
 	}
 	if len(references) > 0 || head.Descriptor.IsCopy {
-		t.StoreRecord(schema.MakeReferenceKey(lastSource, object.Head), &schema.ReferenceRecord{Key: record.Key, PartList: partList, IsOriginal: !head.Descriptor.IsCopy})
+		t.storeReference(bucket.Name, lastSource, object.Head, &schema.ReferenceRecord{Key: record.Key, PartList: partList, IsOriginal: !head.Descriptor.IsCopy})
 	}
 	if len(references) > 0 && !head.Descriptor.IsCopy {
 		t.DeleteRecord(schema.MakeRetirementKey(schema.TableFormerKey, bucket.Name, record.Key, lastSource))

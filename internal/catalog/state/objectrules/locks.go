@@ -145,11 +145,7 @@ func (t *Rules) SetLock(request *catalog.SetLockRequest) error {
 	if err := t.recordBucketChange(bucket.Name, bucket.PredecessorDeletedAt, lockTombstoneName+string(id[:])); err != nil {
 		return err
 	}
-	wasLogged := entry.Object.LockSequence != 0
 	t.storeLock(bucket, entry, lock)
-	if !wasLogged {
-		t.logRenamedPredecessors(bucket, request.Key)
-	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(entry.Object.GetSummary())
 	t.AppendAudit(catalog.AuditSetLock, bucket.Name, request.Key, fmt.Sprintf("%x %s", id, lock))

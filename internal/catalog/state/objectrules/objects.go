@@ -133,9 +133,6 @@ func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous,
 	if object.IsLoggedCopy && object.LockSequence == 0 {
 		t.markVersionChanged(bucket.Name, key, object, false)
 	}
-	if object.IsLoggedCopy || object.LockSequence != 0 {
-		t.logRenamedPredecessors(bucket, key)
-	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())
 	t.appendVersionAudit(action, bucket.Name, key, t.Result.Version.ID)

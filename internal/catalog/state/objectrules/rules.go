@@ -16,6 +16,10 @@ type Rules struct {
 	isPurging bool
 	// changedVersions holds the versions for LogChangedVersions.
 	changedVersions []changedVersion
+	// loggedKeys holds the key of each version that the command has logged, until LogChangedVersions has displaced its files.
+	loggedKeys []catalog.KeyReference
+	// isMerging is set in a command that merges the lock log into a restored state.
+	isMerging bool
 	// copySources holds, by head, the source of each version that the command has added as an encoded copy.
 	copySources map[segment.ID]*catalog.CopySource
 	// unsortedKeys holds the keys into whose history the command has inserted older versions.

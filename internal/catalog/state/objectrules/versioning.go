@@ -153,7 +153,7 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 	if err := checkUndeleteCondition(bucket, request, t.SelectUsable(previous, objectlock.UseAsCondition)); err != nil {
 		return err
 	}
-	t.markSuccessor(previous, entry.Object)
+	t.markReinstatedVersion(bucket.Name, request.Key, previous, entry.Object)
 	t.removeHistoryEntry(bucket, entry)
 	if previous != nil {
 		t.keepObject(bucket, request.Key, previous)
@@ -165,9 +165,6 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 	t.setWriteDate(bucket, request.Key, previous, object)
 	t.recordCurrentVersion(bucket.Name, request.Key, previous, object)
 	t.storeCurrentObject(bucket, changelog.Write, request.Key, object)
-	if object.IsLoggedCopy || object.LockSequence != 0 {
-		t.logRenamedPredecessors(bucket, request.Key)
-	}
 	t.storeBucket(bucket)
 	t.Result.Version = new(object.GetSummary())
 	t.appendVersionAudit(catalog.AuditUndelete, bucket.Name, request.Key, t.Result.Version.ID)

@@ -44,6 +44,8 @@ type ObjectRecord struct {
 	// IsLoggedCopy means that a restore inserts the version from the lock log although it has no lock, because it may be
 	// all that is left of a version in the backup.
 	IsLoggedCopy bool
+	// WasKept means that an undelete or a promotion has made the version current again. It needs format 6.
+	WasKept bool
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -79,6 +81,7 @@ type versionedObject struct {
 	TagsSetAt         catalog.Timestamp `cbor:"140,keyasint,omitempty"`
 	IsLoggedCopy      bool              `cbor:"141,keyasint,omitempty"`
 	TimeBeforeRenewal time.Duration     `cbor:"130,keyasint,omitempty"`
+	WasKept           bool              `cbor:"230,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -108,13 +111,13 @@ func (r *ObjectRecord) GetTagsID() catalog.Tag { return catalog.GetTag(r.Tags) }
 // MarshalCBOR implements cbor.Marshaler.
 func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	if !r.IsVersioned && r.WriteDuration == 0 && !r.HasAmbiguousDate && r.ChangedAt == 0 && !r.HasManifest && !r.HasTags() && r.TagsChangedAt == 0 &&
-		r.LockSequence == 0 && r.FileTime == 0 && !r.IsLoggedCopy {
+		r.LockSequence == 0 && r.FileTime == 0 && !r.IsLoggedCopy && !r.WasKept {
 		return codec.Marshal(&r.objectFields), nil
 	}
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
 		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt, r.FileTime,
-		r.TagsSetAt, r.IsLoggedCopy, r.TimeBeforeRenewal,
+		r.TagsSetAt, r.IsLoggedCopy, r.TimeBeforeRenewal, r.WasKept,
 	}), nil
 }
 
@@ -134,5 +137,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.FileTime = stored.FileTime
 	r.TagsSetAt = stored.TagsSetAt
 	r.IsLoggedCopy = stored.IsLoggedCopy
+	r.WasKept = stored.WasKept
 	return err
 }

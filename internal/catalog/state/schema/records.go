@@ -169,6 +169,10 @@ type Task struct {
 	TagsOf segment.ID `cbor:"140,keyasint,omitzero"`
 	// UncheckedLockRange holds entries of the lock log from before format 6.
 	UncheckedLockRange *objectlock.LogRange `cbor:"141,keyasint,omitempty"`
+	// DisplacingKey has an entry in the lock log, and still has records in TableSharedFile.
+	DisplacingKey *catalog.KeyReference `cbor:"230,keyasint,omitempty"`
+	// FirstUnindexedReference is the key from which TableReference may have records of format 5 that TableSharedFile lacks.
+	FirstUnindexedReference []byte `cbor:"231,keyasint,omitempty"`
 }
 
 type ExpiryTask struct {

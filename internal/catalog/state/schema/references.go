@@ -18,6 +18,20 @@ const TableKeptTags = '8' // head segment ID -> []segment.ID, the oldest first
 // a backup from another history gives a source more than one. It is empty before format 6.
 const TableExtraOwners = '9' // segment ID -> int
 
+// A file with references is in one of these tables until its sources die. It is displaced once the lock log has an entry for one of
+// its keys, and from then on its current versions are logged too. Both tables are empty before format 6.
+const (
+	TableSharedFile    = 230 // like TableRetired, with the last source, for the key of each reference -> true
+	TableDisplacedFile = 231 // last source -> true
+)
+
+func MakeDisplacedFileKey(lastSource segment.ID) []byte {
+	return append(MakeKey(TableDisplacedFile), lastSource[:]...)
+}
+
+// GetLastSource returns the first ID in a key of TableReference.
+func GetLastSource(referenceKey []byte) segment.ID { return segment.ID(referenceKey[1:]) }
+
 func MakeExtraOwnersKey(id segment.ID) []byte { return append(MakeKey(TableExtraOwners), id[:]...) }
 
 func MakeKeptTagsKey(head segment.ID) []byte { return append(MakeKey(TableKeptTags), head[:]...) }
