@@ -69,21 +69,6 @@ func TestKnownBugS3DownloadJoinsTwoVersions(t *testing.T) {
 	})
 }
 
-func TestKnownBugCopyInPartsUndoesChangeOfTags(t *testing.T) {
-	t.Parallel()
-	runInVirtualTime(t, func(f *fixture) {
-		f.putObject("key", []byte("ACGT"), "X-Amz-Tagging", "consent=GRU")
-		// The client of a copy in parts passes on the tags that it has read.
-		upload := f.createUpload("key", "X-Amz-Tagging", "consent=GRU")
-		completion := formatCompletion(f.copyPart(upload, 1, "key", "0-3"))
-		f.requireStatus(http.StatusOK, "PUT", "key?tagging", formatTagging("consent=none"))
-		time.Sleep(2 * time.Second)
-		f.sendRequest("POST", upload, completion)
-		value := f.requireStatus(http.StatusOK, "GET", "key?tagging", nil).GetElement("Value")
-		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Equal(t, "none", value) })
-	})
-}
-
 func TestKnownBugListingOmitsFileThatIsRenamedBetweenPages(t *testing.T) {
 	t.Parallel()
 	runInVirtualTime(t, func(f *fixture) {

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"net/http"
 	"strings"
+	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -75,4 +77,32 @@ func checkTaggingInWriteOnceBucket(f *fixture) {
 	f.requireError("AccessDenied", "PUT", "key", []byte("ACGT"), "X-Amz-Tagging", "a=2")
 	f.requireStatus(http.StatusOK, "PUT", "key?tagging", formatTagging("a=2"))
 	f.requireTags("key?tagging", "a", "2")
+}
+
+func TestCopyInPartsOntoItselfKeepsAChangeOfTags(t *testing.T) {
+	t.Parallel()
+	runInVirtualTime(t, func(f *fixture) {
+		for _, step := range []string{"before the upload", "before the part", "before the completion"} {
+			changeTagsAt := func(currentStep string) {
+				if currentStep == step {
+					f.requireStatus(http.StatusOK, "PUT", "key?tagging", formatTagging("consent=none"))
+					time.Sleep(2 * time.Second)
+				}
+			}
+			f.putObject("key", []byte("ACGT"), "X-Amz-Tagging", "consent=GRU")
+			changeTagsAt("before the upload")
+			// The client of a copy in parts passes on the tags that it has read.
+			value := f.requireStatus(http.StatusOK, "GET", "key?tagging", nil).GetElement("Value")
+			upload := f.createUpload("key", "X-Amz-Tagging", "consent="+value)
+			changeTagsAt("before the part")
+			completion := formatCompletion(f.copyPart(upload, 1, "key", "0-3"))
+			changeTagsAt("before the completion")
+			expectedStatus := http.StatusConflict
+			if step == "before the upload" {
+				expectedStatus = http.StatusOK
+			}
+			f.requireStatus(expectedStatus, "POST", upload, completion)
+			require.Equal(f, "none", f.requireStatus(http.StatusOK, "GET", "key?tagging", nil).GetElement("Value"), step)
+		}
+	})
 }

@@ -7,7 +7,8 @@
 **Cause.** `SetTags` did not count the erasure of the old tags as a destruction.
 
 **Fix.** In format 6, replacing existing tags of a kept version goes through `CheckDestruction`. The gateway asks its key pair for `admin`.
+A writer could still undelete the version and then retag it. So an undelete without the admin grant marks the tags, and they keep their protection until its alias expires or an administrator replaces them.
 
-**Cost and what remains.** The tags of a current version stay changeable with the write grant, also in a write-once bucket, as in S3. So a writer can still undelete a version and then retag it; both are in the audit log. Closing that needs a history of tags.
+**Cost and what remains.** The tags of a current version stay changeable with the write grant, also in a write-once bucket, as in S3. After its own undelete, a writer retags a copy of the version instead.
 
-**Tests.** `TestOnlyAdministratorReplacesTheTagsOfAKeptVersion`.
+**Tests.** `TestOnlyAdministratorReplacesTheTagsOfAKeptVersion`, `TestWriterCannotEraseTheTagsOfAKeptVersionByItsUndelete`.

@@ -67,6 +67,7 @@ func (t *Rules) checkReplacement(bucket *schema.BucketRecord, key string, previo
 	object.Charges, object.ModifiedAt, object.WriteDuration = previous.Charges, previous.ModifiedAt, previous.WriteDuration
 	object.HasAmbiguousDate, object.ChangedAt, object.History = previous.HasAmbiguousDate, previous.ChangedAt, previous.History
 	object.FileTime = previous.FileTime
+	object.HasKeptTags = previous.HasKeptTags
 	object.TimeBeforeRenewal = previous.TimeBeforeRenewal
 	object.PendingMoveCount, object.TagsChangedAt = previous.PendingMoveCount, previous.TagsChangedAt
 	object.IsVersioned, object.RestoredAt, object.Aliases = previous.IsVersioned, previous.RestoredAt, previous.Aliases

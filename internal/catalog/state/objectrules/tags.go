@@ -3,6 +3,7 @@ package objectrules
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -32,10 +33,8 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	case request.IfTags != nil && *request.IfTags != object.GetTagsID():
 		return newTagsChangedError(request.Key)
 	}
-	if entry != nil && object.HasTags() && t.HasFormat6() {
-		if err := queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a change of a kept version's tags"); err != nil {
-			return err
-		}
+	if err := t.checkTagsReplaceable(bucket, request.Key, object, entry != nil); err != nil {
+		return err
 	}
 	if t.hasChangeLimits() {
 		subject, changedAt := fmt.Sprintf("key %q", request.Key), max(object.ChangedAt, object.TagsChangedAt)
@@ -56,6 +55,7 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 		t.retireTagsAt(t.GetRetentionEnd(), bucket.Name, request.Key, object)
 	}
 	object.TagsChangedAt = t.Counters.Position
+	object.HasKeptTags = false
 	t.assignTags(object, tags)
 	t.markVersionChanged(bucket.Name, request.Key, object, false)
 	if entry != nil {
@@ -67,6 +67,41 @@ func (t *Rules) SetTags(request *catalog.SetTagsRequest) error {
 	}
 	t.appendVersionAudit(catalog.AuditSetTags, bucket.Name, request.Key, request.Version)
 	return nil
+}
+
+// checkTagsReplaceable refuses a caller without the admin grant the erasure of tags that the history of key has: those of a kept
+// version, and those with which such a caller has undeleted it, until the alias of that undelete has expired.
+func (t *Rules) checkTagsReplaceable(bucket *schema.BucketRecord, key string, object *schema.ObjectRecord, isKept bool) error {
+	isAliasKept := func(sequence uint64) bool {
+		return t.HasKeyWithPrefix(schema.MakeHistoryKey(bucket.Name, key, sequence))
+	}
+	switch {
+	case !object.HasTags() || !t.HasFormat6():
+		return nil
+	case isKept:
+		return queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a change of a kept version's tags")
+	case object.HasKeptTags && slices.ContainsFunc(object.Aliases, isAliasKept):
+		return queries.CheckDestruction(bucket, t.Request.IsBucketAdministrator, "a change of an undeleted version's tags, unlike those of a copy of it,")
+	default:
+		return nil
+	}
+}
+
+// checkCopiedTags refuses the completion of a copy in parts of previous, which may be nil, onto its own key if the tags of previous have
+// changed since the creation of upload. An S3 client reads them before that, and the copy would revert the change.
+func (t *Rules) checkCopiedTags(upload *schema.UploadRecord, previous *schema.ObjectRecord, condition catalog.Condition) error {
+	// A rewrite and an append name the tags that they have read.
+	if previous == nil || condition.IfMatch == nil || condition.IsRewrite || condition.IsAppend {
+		return nil
+	}
+	if upload.CreationPosition == 0 || previous.TagsChangedAt < upload.CreationPosition {
+		return nil
+	}
+	copied := t.getCopyMember(t.FindLastSource(previous.Head, previous.PartList))
+	if !t.IsInCopySet(getUploadMember(upload), copied.OwnSet) {
+		return nil
+	}
+	return errcode.New(errcode.Precondition, "the tags of key %q have changed during its copy onto itself; start the copy again", upload.Upload.Key)
 }
 
 func newTagsChangedError(key string) error {

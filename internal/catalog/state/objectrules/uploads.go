@@ -32,6 +32,9 @@ func (t *Rules) CreateUpload(request *catalog.CreateUploadRequest) error {
 		Upload:   catalog.Upload{UploadReference: *reference, Writer: metadata.Descriptor.Writer, CreatedAt: t.Counters.Time, Metadata: *metadata},
 		PartList: t.AllocateSequence(),
 	}
+	if t.HasFormat6() {
+		upload.CreationPosition = t.Counters.Position
+	}
 	t.StoreRecord(schema.MakeUploadKey(schema.TableUpload, reference), upload)
 	t.countUpload(bucket, upload, +1)
 	expiry := min(t.Config.Timing.UploadExpiry, cmp.Or(bucket.UploadExpiry, t.Config.Timing.UploadExpiry))
@@ -116,6 +119,9 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	}
 	previous := t.findReplacedObject(bucket, request.Upload.Key, request.Condition)
 	if err := t.checkReplacement(bucket, request.Upload.Key, previous, object, request.Condition); err != nil {
+		return err
+	}
+	if err := t.checkCopiedTags(upload, previous, request.Condition); err != nil {
 		return err
 	}
 	source, err := t.prepareWrittenSource(bucket, upload, previous, request.Condition)

@@ -161,6 +161,7 @@ func (t *Rules) UndeleteVersion(request *catalog.UndeleteRequest) error {
 	// As a null version, a write to a suspended bucket would destroy it.
 	object := entry.Object
 	object.IsVersioned = true
+	object.HasKeptTags = t.HasFormat6() && object.HasTags() && !t.Request.IsBucketAdministrator
 	t.recordUndelete(bucket, entry, object)
 	t.setWriteDate(bucket, request.Key, previous, object)
 	t.recordCurrentVersion(bucket.Name, request.Key, previous, object)

@@ -46,6 +46,8 @@ type ObjectRecord struct {
 	IsLoggedCopy bool
 	// WasKept means that an undelete or a promotion has made the version current again. It needs format 6.
 	WasKept bool
+	// HasKeptTags means that the version had Tags as a kept one, and that a caller without the admin grant has undeleted it. It needs format 6.
+	HasKeptTags bool
 }
 
 // objectFields is the whole stored form of a null version from before format 5 without WriteDuration and HasAmbiguousDate.
@@ -82,6 +84,7 @@ type versionedObject struct {
 	IsLoggedCopy      bool              `cbor:"141,keyasint,omitempty"`
 	TimeBeforeRenewal time.Duration     `cbor:"130,keyasint,omitempty"`
 	WasKept           bool              `cbor:"230,keyasint,omitempty"`
+	HasKeptTags       bool              `cbor:"231,keyasint,omitempty"`
 }
 
 func NewObjectRecord(head *catalog.SegmentRecord) *ObjectRecord {
@@ -117,7 +120,7 @@ func (r *ObjectRecord) MarshalCBOR() ([]byte, error) {
 	return codec.Marshal(versionedObject{
 		&r.objectFields, r.RestoredAt, r.Aliases, r.WriteDuration, !r.IsVersioned, r.HasAmbiguousDate, r.ChangedAt, r.PendingMoveCount,
 		r.HasManifest, r.Hint, r.Lock, r.LockSequence, r.History, r.Tags, r.TagsChangedAt, r.FileTime,
-		r.TagsSetAt, r.IsLoggedCopy, r.TimeBeforeRenewal, r.WasKept,
+		r.TagsSetAt, r.IsLoggedCopy, r.TimeBeforeRenewal, r.WasKept, r.HasKeptTags,
 	}), nil
 }
 
@@ -138,5 +141,6 @@ func (r *ObjectRecord) UnmarshalCBOR(data []byte) error {
 	r.TagsSetAt = stored.TagsSetAt
 	r.IsLoggedCopy = stored.IsLoggedCopy
 	r.WasKept = stored.WasKept
+	r.HasKeptTags = stored.HasKeptTags
 	return err
 }

@@ -141,6 +141,8 @@ type UploadRecord struct {
 	Stream *StreamRecord `cbor:",omitempty"`
 	// Account is set for a stream that has started in format 6. Any other stream has no charges.
 	Account *StreamAccount `cbor:"130,keyasint,omitempty"`
+	// CreationPosition is set for a multipart upload that has started in format 6.
+	CreationPosition catalog.Position `cbor:"230,keyasint,omitempty"`
 }
 
 // Task is an entry of the queue. It expires an upload or a bucket's kept versions, or ends a retention.
