@@ -39,7 +39,7 @@ type releaseRequest struct {
 	Lease    uint64
 	// IsDelivered means that the lease has lasted until a fragment's acknowledgement.
 	IsDelivered bool
-	// RoundTrip is 0, or the result of a probe that started ProbeAge ago.
+	// RoundTrip is 0, or the result of a probe that started ProbeAge ago. They are at most probeTimeout and maxProbeAge.
 	RoundTrip, ProbeAge time.Duration
 	HasClients          bool
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// probeTimeout ends a probe, which then counts with that round trip.
 	probeTimeout = 2 * time.Second
+	// maxProbeAge keeps releaseRequest.ProbeAge within 32 bits. The secrecy audit refuses a wider value, which could hold a hash.
+	maxProbeAge = 2 * probeTimeout
 	// The round trip between zones is the lowest of zoneProbeCount probes, and is measured again after zoneProbeInterval.
 	zoneProbeCount    = 4
 	zoneProbeInterval = time.Minute

@@ -146,7 +146,8 @@ func (l *heldLease) removeUser(record func()) {
 	l.mutex.Unlock()
 	if isReleased {
 		if l.release.RoundTrip > 0 {
-			l.release.ProbeAge = time.Since(l.probeStart)
+			l.release.RoundTrip = min(l.release.RoundTrip, probeTimeout)
+			l.release.ProbeAge = min(time.Since(l.probeStart), maxProbeAge)
 		}
 		l.throttle.sendRelease(l.arbiter, &l.release)
 	}

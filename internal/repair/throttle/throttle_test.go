@@ -1,6 +1,7 @@
 package throttle
 
 import (
+	"math"
 	"runtime"
 	"testing"
 	"time"
@@ -38,6 +39,18 @@ func TestOperatorLimitsApplyWithoutClients(t *testing.T) {
 		waiting, _ := throttle.GetStepTimes()
 		require.InEpsilon(t, 125*time.Second, waiting["setting"], 0.02)
 		require.Zero(t, waiting["link"])
+	})
+}
+
+func TestReleaseOfALateProbeHasNoValueAbove32Bits(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		throttle := newLoneThrottle(t, Options{})
+		lease := &heldLease{throttle: throttle, arbiter: throttle.self.Server, userCount: 1, probeStart: time.Now()}
+		time.Sleep(time.Minute)
+		lease.removeUser(func() { lease.release.RoundTrip = time.Minute })
+		require.Equal(t, probeTimeout, lease.release.RoundTrip)
+		require.Greater(t, lease.release.ProbeAge, lease.release.RoundTrip)
+		require.Less(t, lease.release.ProbeAge, time.Duration(math.MaxUint32))
 	})
 }
 
