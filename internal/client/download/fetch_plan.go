@@ -102,6 +102,9 @@ func (p *fetchPlan) selectRequests() mrlrc.ShareSet {
 			additions = additions.Union(candidates.Subtract(p.down))
 		} else if p.usesSpares && (p.requested.IsEmpty() || replacesFailures) {
 			additions = additions.Union(p.selectWithSpares(order, classes).Intersect(candidates))
+			if !p.hasRank(expected.Union(additions).Subtract(p.unconnected)) {
+				additions = additions.Union(p.selectConnected(order, classes).Intersect(candidates))
+			}
 		}
 	}
 	p.requested = p.requested.Union(additions)
@@ -117,6 +120,18 @@ func (p *fetchPlan) selectWithSpares(order []int, classes serverClasses) mrlrc.S
 		return selected
 	}
 	return healthy.Union(classes.slow.Subtract(classes.suspects).Subtract(classes.down).Subtract(classes.findFailedGroups(shape)))
+}
+
+// selectConnected returns the first shares of order that have rank k and need no dial, or none. Without them, a read that prefers
+// servers that have restarted would wait for dialedCallRoundTrips, and for a further round trip if they have lost their shares.
+func (p *fetchPlan) selectConnected(order []int, classes serverClasses) mrlrc.ShareSet {
+	excluded := p.unconnected.Union(classes.getUnhealthy())
+	connectedOrder := slices.DeleteFunc(slices.Clone(order), excluded.Has)
+	selected := p.code.GetShape().SelectIndependent(connectedOrder, p.code.GetDimension())
+	if !p.hasRank(selected) {
+		return mrlrc.ShareSet{}
+	}
+	return selected
 }
 
 // selectHedges is selectRequests for a fetch that is overdue. It stops counting on the outstanding shares, unless they

@@ -40,6 +40,25 @@ func countRoundTrips(plan *fetchPlan, empty mrlrc.ShareSet) (roundTripCount int)
 	return roundTripCount
 }
 
+func TestFetchNeedsNoDialIfConnectedServersSuffice(t *testing.T) {
+	code, err := mrlrc.GetCode(defaultShape, 54, 12)
+	require.NoError(t, err)
+	for zone := range defaultShape.ZoneCount {
+		preferred := (&fetchPlan{code: code, zone: zone, usesSpares: true}).selectRequests()
+		selectRequests := func(unconnected mrlrc.ShareSet) mrlrc.ShareSet {
+			plan := &fetchPlan{code: code, zone: zone, usesSpares: true, serverClasses: serverClasses{unconnected: unconnected}}
+			return plan.selectRequests()
+		}
+		for restartedZone := range defaultShape.ZoneCount {
+			restarted := defaultShape.GetZoneShares(restartedZone)
+			connectedRank := defaultShape.GetRank(selectRequests(restarted).Subtract(restarted))
+			require.GreaterOrEqual(t, connectedRank, code.GetDimension(), "reader in zone %d, restart in zone %d", zone, restartedZone)
+		}
+		require.Equal(t, preferred, selectRequests(defaultShape.GetAllShares()), "a new client in zone %d", zone)
+		require.Equal(t, preferred, selectRequests(mrlrc.NewShareSet(0, 15)), "two dials in zone %d", zone)
+	}
+}
+
 func TestFetchDoesNotAskEachEmptyServerInTurn(t *testing.T) {
 	code, err := mrlrc.GetCode(defaultShape, 54, 12)
 	require.NoError(t, err)
