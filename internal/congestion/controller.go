@@ -63,6 +63,8 @@ type Settings struct {
 	IsWindow bool
 	// IgnoresPauses is for a link. The wait for a core also looks like a pause, so a machine's controller must count those.
 	IgnoresPauses bool
+	// HasDeliveries says that each Sample has its DeliveredLoad. It selects the startup of a link; see startup.go.
+	HasDeliveries bool
 }
 
 // Sample is the result of one request.
@@ -72,6 +74,8 @@ type Sample struct {
 	Delay, ServiceTime time.Duration
 	// Load includes the request, and is that at StartTime.
 	Load float64
+	// DeliveredLoad is the load that has completed since the previous sample.
+	DeliveredLoad float64
 	// IsAlone says that the request was the whole load.
 	IsAlone bool
 }
@@ -140,7 +144,7 @@ func (c *Controller) GetBase() time.Duration { return c.base }
 // first-in, first-out resource that they saturate.
 func (c *Controller) GetForeignDelay() time.Duration { return max(0, c.base-c.lowestDelay) }
 
-// HasQueued reports whether a round has exceeded its target since the start, or since a minute without samples.
+// HasQueued reports whether a queue has ended the startup, which a minute without samples begins again.
 func (c *Controller) HasQueued() bool { return c.hasQueued }
 
 // MarkLimited records that the limit has delayed work.
@@ -162,12 +166,7 @@ func (c *Controller) findDrain(now time.Time) (start time.Time, duration time.Du
 	return now.Truncate(interval), min(duration, interval/2)
 }
 
-// ObserveDelay records the delay of a request that started at startTime. The load may add target to the base.
-func (c *Controller) ObserveDelay(now, startTime time.Time, delay, target time.Duration) {
-	c.Observe(now, Sample{StartTime: startTime, Delay: delay}, target)
-}
-
-// Observe is ObserveDelay for a whole sample.
+// Observe records sample. The load may add target to the base.
 func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration) {
 	if !c.lastSampleAt.IsZero() && now.Sub(c.lastSampleAt) > resetTimeout {
 		*c = *New(c.settings)
@@ -178,8 +177,7 @@ func (c *Controller) Observe(now time.Time, sample Sample, target time.Duration)
 	if !c.settings.IsWindow {
 		c.base = min(c.drainedDelay, c.lowestDelay+max(c.maxForeignDelay, baseGrowthFactor*target))
 		if !isBaseSample && !c.hasQueued && c.isLimited && sample.Delay <= c.lowestDelay+target/2 && c.GetLimitAt(sample.StartTime) == c.limit {
-			factor := math.Pow(startupFactor, min(0.5, float64(interval)/float64(max(1, sample.Delay))))
-			c.limit, c.isLimited = min(c.settings.MaxLimit, c.limit*factor), false
+			c.limit, c.isLimited = min(c.settings.MaxLimit, c.limit+c.getStartupStep(sample, interval)), false
 		}
 	}
 	isPaused := c.settings.IgnoresPauses && c.discardPausedSamples(sample, target)
@@ -235,7 +233,7 @@ func (c *Controller) recordDrainedDelay(delay time.Duration) {
 func (c *Controller) getFactor(target, serviceTime time.Duration) float64 {
 	latency := float64(max(1, c.delay+serviceTime))
 	factor := float64(c.base+target+serviceTime) / latency
-	c.hasQueued = c.hasQueued || factor < 1
+	c.hasQueued = c.hasQueued || factor < 1 && c.endsStartup(target)
 	switch {
 	case c.settings.IsWindow:
 		return c.getWindowFactor(factor, float64(c.base+target-c.delay)/float64(target), latency)

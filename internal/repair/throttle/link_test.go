@@ -119,15 +119,28 @@ func TestRepairFillsAnIdleLink(t *testing.T) {
 	}
 }
 
-// In about one run in eight, late probes end the start, and the window then grows only by rounds.
-func TestKnownBugSomeRunsFillALongFastLinkSlowly(t *testing.T) {
-	knownbug.ExpectFailure(t, func(t assert.TestingT) {
-		for seed := range marginalSeedCount {
-			if !assert.Greater(t, newBusyModel(seed, 40_000, 100*time.Millisecond, 0, 1).runFor(20*time.Second).utilization, 0.95, "seed %d", seed) {
-				return
-			}
+// After the startup, this window grows by only a tenth per round. If two late probes end the startup, one run in eight fails.
+func TestLateProbesDoNotEndTheStartup(t *testing.T) {
+	for seed := range marginalSeedCount {
+		model := newBusyModel(seed, 40_000, 100*time.Millisecond, 0, 1)
+		require.Greater(t, model.runFor(time.Second).utilization, 0.95, "seed %d", seed)
+	}
+}
+
+func TestStartupDoesNotOverfillASlowLink(t *testing.T) {
+	// The link sends maxInFlightBytes in 66 ms.
+	const maxInFlightBytes = 80 << 10
+	for seed := range marginalSeedCount {
+		sender := newLinkPolicy()
+		// The leases of the handshakes that precede the first fragments last that long.
+		sender.holdTime = 150 * time.Millisecond
+		model := newLinkModel(seed, 10, 11*time.Millisecond, 1e-4)
+		model.addSender(sender)
+		for range 300 {
+			model.runFor(10 * time.Millisecond)
+			require.Less(t, sender.inFlightBytes, maxInFlightBytes, "seed %d", seed)
 		}
-	})
+	}
 }
 
 func TestRepairFillsAFastLinkWithinASecond(t *testing.T) {

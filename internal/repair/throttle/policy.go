@@ -9,13 +9,18 @@ import (
 )
 
 const (
-	minLinkFragmentBytes    = 16 << 10
+	minLinkWindowBytes      = 16 << 10
+	minLinkFragmentBytes    = 4 << 10
 	minMachineFragmentBytes = 128 << 10
 	maxFragmentBytes        = 1 << 20
 	maxWindowBytes          = 1 << 30
+	// A fragment may have efficientFragmentBytes, which saves messages, if the window holds minWindowFragmentCount of them.
+	// At 10 Mbit/s it would queue for 13 ms, and a small window of such fragments gives too few probes to control it.
+	efficientFragmentBytes = 16 << 10
+	minWindowFragmentCount = 8
 	// With a quarter of windowIncrementBytes, chance divides a link between two zones as unevenly as 1 to 3.
 	windowIncrementBytes = 1 << 10
-	// A machine's window starts at initialMachineWindowBytes. A link's starts at one fragment: the windows of all zones open together,
+	// A machine's window starts at initialMachineWindowBytes. A link's starts at its minimum: the windows of all zones open together,
 	// and no round lowers them before the base is known. Four windows of 64 KiB would queue for 200 ms at 10 Mbit/s.
 	initialMachineWindowBytes = 4 * minMachineFragmentBytes
 	// A delayed request of at most maxNonLimitingBytes, such as a few handshakes, does not let a window grow: it says nothing about fragments.
@@ -75,6 +80,8 @@ type windowPolicy struct {
 	// recentDeliveredBytes is the result of getRecentDeliveredBytes at lastDeliveryAt.
 	recentDeliveredBytes float64
 	lastDeliveryAt       time.Time
+	// unsampledBytes have been delivered since the last probe's result.
+	unsampledBytes int
 	// holdTime is the mean time from a grant to its release.
 	holdTime time.Duration
 	// partialGrantAt is the time of the last call of tryGrant if that granted a part of its request, and otherwise zero.
@@ -89,7 +96,9 @@ func newWindowPolicy(minFragmentBytes int, settings congestion.Settings) *window
 }
 
 func newLinkPolicy() *windowPolicy {
-	p := newWindowPolicy(minLinkFragmentBytes, congestion.Settings{MinLimit: minLinkFragmentBytes, Quantile: linkQuantile, IgnoresPauses: true})
+	p := newWindowPolicy(minLinkFragmentBytes, congestion.Settings{
+		MinLimit: minLinkWindowBytes, Quantile: linkQuantile, IgnoresPauses: true, HasDeliveries: true,
+	})
 	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
 	return p
 }
@@ -150,6 +159,7 @@ func (p *windowPolicy) tryGrant(now time.Time, host string, byteCount int) (gran
 		fragmentBytes = min(fragmentBytes, window/probesPerHold)
 	}
 	requestedBytes := byteCount
+	fragmentBytes = max(fragmentBytes, min(efficientFragmentBytes, limit/minWindowFragmentCount))
 	byteCount = min(byteCount, max(p.minFragmentBytes, int(fragmentBytes)))
 	load := float64(p.inFlightBytes + byteCount)
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); p.inFlightBytes > 0 && load > window {
@@ -230,15 +240,18 @@ func (p *windowPolicy) releaseLease(now time.Time, release *releaseRequest) {
 	if release.HasClients {
 		p.lastClientAt = now
 	}
-	if release.RoundTrip > 0 {
-		p.controller.ObserveDelay(now, now.Add(-release.ProbeAge), min(release.RoundTrip, probeTimeout), p.selectTarget(now))
-	}
 	if position := slices.IndexFunc(p.leases, func(held lease) bool { return held.id == release.Lease }); position >= 0 {
 		if release.IsDelivered {
 			p.recentDeliveredBytes, p.lastDeliveryAt = p.getRecentDeliveredBytes(now)+float64(p.leases[position].byteCount), now
+			p.unsampledBytes += p.leases[position].byteCount
 			p.holdTime += (max(time.Microsecond, now.Sub(p.leases[position].grantedAt)) - p.holdTime) / holdSmoothing
 		}
 		p.removeLease(position)
+	}
+	if release.RoundTrip > 0 {
+		sample := congestion.Sample{StartTime: now.Add(-release.ProbeAge), Delay: min(release.RoundTrip, probeTimeout), DeliveredLoad: float64(p.unsampledBytes)}
+		p.controller.Observe(now, sample, p.selectTarget(now))
+		p.unsampledBytes = 0
 	}
 }
 
