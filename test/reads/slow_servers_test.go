@@ -163,3 +163,31 @@ func TestLookupDoesNotWaitForSlowVoters(t *testing.T) {
 		}
 	})
 }
+
+// A lab in the leader's zone has only one nearby follower, so it may need a distant voter to send the version.
+func TestLookupInTheLeadersZoneDoesNotWaitForTwoSlowVoters(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{Network: memnet.Options{ZoneDelay: roundTrip / 2}}, func(t *testing.T, cluster *clustertest.Cluster) {
+		leader := cluster.WaitForLeader()
+		host := cluster.NewLab(clustertest.LabOptions{Zone: &cluster.GetConfig().FindGroup(leader.Group).Zone})
+		lab := &distantLab{t, clienttest.OpenOnLab(t, host, coset.Options{}), host}
+		data := clienttest.GenerateData("file", 100)
+		clienttest.PutData(t, lab.Client, "file", data)
+		lab.measureRange("file", data, 0, 100, 100)
+		voters := cluster.Session.Catalog.GetCachedMap().Voters
+		followerIndex := slices.IndexFunc(voters, func(voter topology.ServerID) bool { return voter.Group == leader.Group && voter != leader })
+		for _, voter := range voters {
+			setDelay := func(delay time.Duration) {
+				cluster.GetHost(voters[followerIndex]).SetLink(memnet.Link{Delay: delay})
+				cluster.GetHost(voter).SetLink(memnet.Link{Delay: delay})
+			}
+			setDelay(roundTrip)
+			require.Equal(t, 1, lab.measureRange("file", data, 0, 100, 100).countRoundTrips(), "voter %s is slow", voter)
+			setDelay(0)
+			// The client forgets the slow answers.
+			for range 30 {
+				lab.readRange("file", data, 0, 100, 100)
+			}
+		}
+	})
+}

@@ -88,7 +88,8 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 	l.observeVersion, _ = ctx.Value(versionObserverKey{}).(func(*catalog.Version))
 	l.voters = l.client.getVoters()
 	l.body, l.unasked = l.client.encodeRequestBody(ctx), l.client.listVotersNearestFirst()
-	l.done = make(chan *transport.Call, len(l.unasked)+3)
+	// The version is requested again from the spare voters, and from the agreeing ones.
+	l.done = make(chan *transport.Call, len(l.unasked)+spareVoterCount+agreeingVoterCount)
 	quorumSize := quorum.GetSize(len(l.unasked))
 	initialCount, connectedCount := countLookupVoters(len(l.unasked)), 0
 	var latency time.Duration
@@ -98,9 +99,9 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 			connectedCount++
 		}
 	}
-	// If the nearest voter is slow, the next one can still send the version before the distant ones complete the quorum.
+	// If the nearest voter is slow, the next ones can still send the version within about one round trip to the distant ones.
 	var versionHedge <-chan time.Time
-	nearest := l.unasked[:min(2, initialCount)]
+	nearest := l.unasked[:min(1+spareVoterCount, initialCount)]
 	if delay := minLookupHedgeDelay + 2*l.client.transport.GetLoad(nearest[0]).Latency; delay < latency && connectedCount == initialCount {
 		versionHedge = time.After(delay)
 	}
