@@ -59,6 +59,8 @@ type Client struct {
 	// sentCompletions maps Completion.PartsHash to PartIDsHash for the completions that this client has sent.
 	sentCompletions *lru.Cache[partListHash, partListHash]
 	cachedTags      *lru.Cache[tagsReference, Tags]
+	// listAllPageLimit is the Limit of the pages of ListAll and ListAllVersions. Only tests change it from 0.
+	listAllPageLimit int
 }
 
 // Open reads the client configuration file at configPath. It contacts no server, so it succeeds while

@@ -3,10 +3,15 @@ package coset
 import (
 	"context"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
+	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // Stat describes the current version of key, from the catalog and without verification.
@@ -86,21 +91,151 @@ func (c *Client) omitWithdrawn(ctx context.Context, bucket string, page *catalog
 	return nil
 }
 
-// ListAll iterates over the objects whose key starts with prefix, in byte order, one page in memory
-// at a time. An error ends the iteration.
+// ListAll iterates over the objects whose key starts with prefix, in byte order and each key once, with two pages in memory.
+// An error ends the iteration.
+//
+// A file that is renamed within prefix meanwhile appears under its former key, and possibly under its new one too. Such an entry
+// has only Bucket, Key, Version, Size, ModifiedAt and TagsID.
 func (c *Client) ListAll(ctx context.Context, bucket, prefix string) iter.Seq2[ObjectInfo, error] {
+	readPage := func(ctx context.Context, options ListVersionsOptions) (listedPage, error) {
+		page, err := c.List(ctx, bucket, options.ListOptions)
+		entries := convertSlice(page.Objects, func(object ObjectInfo) VersionInfo { return VersionInfo{ObjectInfo: object, Latest: true} })
+		options.StartAfter = page.NextStartAfter
+		return listedPage{entries: entries, next: options, isTruncated: page.Truncated}, err
+	}
 	return func(yield func(ObjectInfo, error) bool) {
-		for page := (ListPage{Truncated: true}); page.Truncated; {
-			var err error
-			if page, err = c.List(ctx, bucket, ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}); err != nil {
-				yield(ObjectInfo{}, err)
+		for entry, err := range c.listAcrossRenames(ctx, bucket, prefix, readPage) {
+			if !yield(entry.ObjectInfo, err) {
 				return
-			}
-			for _, object := range page.Objects {
-				if !yield(object, nil) {
-					return
-				}
 			}
 		}
 	}
+}
+
+// listedPage is a page of keys or versions. A listing of keys sets Latest in each entry.
+type listedPage struct {
+	entries []VersionInfo
+	// next selects the following page.
+	next        ListVersionsOptions
+	isTruncated bool
+	// hasKeptVersions is set in a listing of versions.
+	hasKeptVersions bool
+}
+
+type pageReader func(context.Context, ListVersionsOptions) (listedPage, error)
+
+// listAcrossRenames iterates over the entries of all pages. A file that is renamed to a key before the listing's cursor would be in no
+// page. So each page is followed by a read of the change log, and gets the former keys of the files that may have been renamed.
+func (c *Client) listAcrossRenames(ctx context.Context, bucket, prefix string, readPage pageReader) iter.Seq2[VersionInfo, error] {
+	return func(yield func(VersionInfo, error) bool) {
+		renames := &renameLog{client: c, bucket: bucket, prefix: prefix, deleted: map[string]Change{}, writtenSizes: map[int64]bool{}}
+		start := ListVersionsOptions{ListOptions: ListOptions{Prefix: prefix, Limit: c.listAllPageLimit}}
+		page, err := readPage(ctx, start)
+		// A listing of one page is one state of the catalog. Any other starts again, because it must follow its cursor in the log.
+		if err == nil && page.isTruncated {
+			err = renames.readChanges(ctx)
+			if err == nil {
+				page, err = readPage(ctx, start)
+			}
+		}
+		for err == nil {
+			var nextPage listedPage
+			nextPage, err = renames.readChangesAndNextPage(ctx, page, readPage)
+			if err != nil {
+				break
+			}
+			for _, entry := range renames.addFormerKeys(page) {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+			if !page.isTruncated {
+				return
+			}
+			page = nextPage
+		}
+		yield(VersionInfo{}, err)
+	}
+}
+
+// renameLog holds the changes since the start of a listing. The change log shows a rename as a delete and a write of the same size.
+type renameLog struct {
+	client         *Client
+	bucket, prefix string
+	// cursor is empty in a listing of one page.
+	cursor Cursor
+	// lastKey is the end of the last finished page.
+	lastKey string
+	// deleted holds the first delete of each key after lastKey.
+	deleted      map[string]Change
+	writtenSizes map[int64]bool
+}
+
+// readChangesAndNextPage sends both requests at once, so the log costs no round trip. It returns the zero value after the last page.
+func (r *renameLog) readChangesAndNextPage(ctx context.Context, page listedPage, readPage pageReader) (nextPage listedPage, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	if r.cursor != "" {
+		group.Go(func() error { return r.readChanges(ctx) })
+	}
+	if page.isTruncated {
+		group.Go(func() (err error) {
+			nextPage, err = readPage(ctx, page.next)
+			return err
+		})
+	}
+	err = group.Wait()
+	return nextPage, err
+}
+
+func (r *renameLog) readChanges(ctx context.Context) error {
+	for isTruncated := true; isTruncated; {
+		page, err := r.client.ListChanges(ctx, r.bucket, r.prefix, r.cursor)
+		if err != nil {
+			return err
+		}
+		if page.HasGap {
+			return errcode.New(errcode.Unavailable, "the changes of bucket %q during its listing are unknown, so renamed files may be omitted; list it again", r.bucket)
+		}
+		for _, change := range page.Changes {
+			_, wasDeleted := r.deleted[change.Key]
+			if change.Kind == ChangeWrite {
+				r.writtenSizes[change.Size] = true
+			} else if change.Kind == ChangeDelete && change.Key > r.lastKey && !wasDeleted {
+				r.deleted[change.Key] = change
+			}
+		}
+		r.cursor = page.Next
+		isTruncated = page.Truncated
+	}
+	return nil
+}
+
+// addFormerKeys returns the entries of page, with each version in its range that may have been renamed. That replaces a later version
+// of its key, which is new or has a former key of its own. The entries of a key with a history stay as they are.
+func (r *renameLog) addFormerKeys(page listedPage) []VersionInfo {
+	renamed := map[string]VersionInfo{}
+	for key, change := range r.deleted {
+		if page.isTruncated && key > page.next.StartAfter {
+			continue
+		}
+		delete(r.deleted, key)
+		if r.writtenSizes[change.Size] {
+			info := ObjectInfo{Bucket: r.bucket, Key: key, Version: change.Version, Size: change.Size, ModifiedAt: change.ModifiedAt, TagsID: change.TagsID}
+			renamed[key] = VersionInfo{ObjectInfo: info, Latest: true}
+		}
+	}
+	r.lastKey = page.next.StartAfter
+	if len(renamed) == 0 {
+		return page.entries
+	}
+	for _, entry := range page.entries {
+		hasHistory := page.hasKeptVersions && (entry.Versioned || entry.DeleteMarker || !entry.Latest)
+		if hasHistory || entry.Version == renamed[entry.Key].Version {
+			delete(renamed, entry.Key)
+		}
+	}
+	entries := slices.DeleteFunc(page.entries, func(entry VersionInfo) bool { return renamed[entry.Key].Latest })
+	entries = slices.AppendSeq(entries, maps.Values(renamed))
+	slices.SortStableFunc(entries, func(a, b VersionInfo) int { return strings.Compare(a.Key, b.Key) })
+	return entries
 }

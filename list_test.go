@@ -1,6 +1,9 @@
 package coset_test
 
 import (
+	"fmt"
+	"iter"
+	"slices"
 	"strings"
 	"testing"
 
@@ -20,5 +23,61 @@ func TestListingVerifiesThePrefixesThatTheCatalogCouldNot(t *testing.T) {
 		page := &catalog.ListResponse{CommonPrefixes: []string{"readable/", "verified/", "withdrawn/"}, UnverifiedPrefixes: []string{"readable/", "withdrawn/"}}
 		require.NoError(t, coset.OmitWithdrawn(client, t.Context(), "genomes", page))
 		require.Equal(t, []string{"readable/", "verified/"}, page.CommonPrefixes)
+	})
+}
+
+// Each file has its own size, by which the test recognizes it under any key.
+func TestListAllHasEveryFileThatIsRenamedBetweenPages(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		const bucket = clustertest.Bucket
+		ctx := t.Context()
+		client := clienttest.Open(t, cluster, coset.Options{})
+		client.SetListAllPageLimit(1)
+		listVersions := func(prefix string) iter.Seq2[coset.ObjectInfo, error] {
+			return func(yield func(coset.ObjectInfo, error) bool) {
+				for version, err := range client.ListAllVersions(ctx, bucket, prefix) {
+					if !version.DeleteMarker && !yield(version.ObjectInfo, err) {
+						return
+					}
+				}
+			}
+		}
+		listKeys := func(prefix string) iter.Seq2[coset.ObjectInfo, error] { return client.ListAll(ctx, bucket, prefix) }
+		for index, list := range []func(string) iter.Seq2[coset.ObjectInfo, error]{listKeys, listVersions, listKeys, listVersions} {
+			isVersioned := index >= 2
+			if isVersioned {
+				require.NoError(t, client.ConfigureBucket(ctx, bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
+			}
+			prefix := fmt.Sprint(index, "/")
+			for size, name := range []string{"m", "n", "rotated", "s", "vanishing", "z"} {
+				clienttest.PutData(t, client, prefix+name, make([]byte, size+1))
+			}
+			moveKey := func(from, to string) {
+				source, err := client.OpenObject(ctx, bucket, prefix+from)
+				require.NoError(t, err)
+				defer source.Close()
+				_, err = client.Copy(ctx, source, bucket, prefix+to, coset.CopyOptions{Move: true})
+				require.NoError(t, err)
+			}
+			var listed []string
+			for object, err := range list(prefix) {
+				require.NoError(t, err)
+				listed = append(listed, fmt.Sprint(strings.TrimPrefix(object.Key, prefix), ":", object.Size))
+				if len(listed) == 1 {
+					moveKey("z", "a")
+					moveKey("rotated", "b")
+					moveKey("s", "rotated")
+					_, err = client.DeleteObjects(ctx, bucket, []coset.Deletion{{Key: prefix + "vanishing"}})
+					require.NoError(t, err)
+				}
+			}
+			expected := []string{"m:1", "n:2", "rotated:3", "s:4", "z:6"}
+			if index == 3 {
+				// The history has every version once, and needs no former key.
+				expected = slices.Concat(expected[:2], []string{"rotated:4", "rotated:3", "s:4", "vanishing:5", "z:6"})
+			}
+			require.Equal(t, expected, listed, "listing %d", index)
+		}
 	})
 }

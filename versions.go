@@ -144,21 +144,13 @@ func (c *Client) ListVersions(ctx context.Context, bucket string, options ListVe
 
 // ListAllVersions is ListAll for versions and delete markers.
 func (c *Client) ListAllVersions(ctx context.Context, bucket, prefix string) iter.Seq2[VersionInfo, error] {
-	return func(yield func(VersionInfo, error) bool) {
-		for page := (VersionPage{Truncated: true}); page.Truncated; {
-			var err error
-			options := ListVersionsOptions{ListOptions{Prefix: prefix, StartAfter: page.NextStartAfter}, page.NextStartAfterVersion, page.NextPosition}
-			if page, err = c.ListVersions(ctx, bucket, options); err != nil {
-				yield(VersionInfo{}, err)
-				return
-			}
-			for _, version := range page.Versions {
-				if !yield(version, nil) {
-					return
-				}
-			}
-		}
-	}
+	return c.listAcrossRenames(ctx, bucket, prefix, func(ctx context.Context, options ListVersionsOptions) (listedPage, error) {
+		page, err := c.ListVersions(ctx, bucket, options)
+		options.StartAfter = page.NextStartAfter
+		options.StartAfterVersion = page.NextStartAfterVersion
+		options.Position = page.NextPosition
+		return listedPage{entries: page.Versions, next: options, isTruncated: page.Truncated, hasKeptVersions: true}, err
+	})
 }
 
 // Undelete makes a kept version of key current again, with its ID and a new modification time, and copies no data. The version

@@ -97,32 +97,40 @@ func TransferRemoteTree(
 	}
 	defer output.Close()
 	progress := StartProgress(errorOutput, source.String(), UnknownSize)
-	err := visitKeys(ctx, errorOutput, client, source, output.IsOptional, func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error {
+	tree := NewTreeTransfer(ctx, errorOutput)
+	err := tree.Finish(visitKeys(tree, client, source, output.IsOptional, func(ctx context.Context, info coset.ObjectInfo) (isHandled bool, err error) {
+		relativeKey := strings.TrimPrefix(info.Key, source.GetDirectoryPrefix())
 		if IsDirectoryMarker(info) && relativeKey == "" || excluded.matchesFile(relativeKey) {
-			return nil
+			return true, nil
 		}
 		if IsDirectoryMarker(info) {
 			relativeKey = strings.TrimSuffix(relativeKey, "/")
 		}
 		name, err := LocalizeKey(objectpath.Path{Bucket: info.Bucket, Key: info.Key}, relativeKey)
 		if err != nil {
-			return err
+			return true, err
 		}
 		if IsDirectoryMarker(info) {
-			return output.CreateDirectory(name)
+			return true, output.CreateDirectory(name)
 		}
 		// In this order, a concurrent download of a later version counts as a change of the destination.
 		target, err := output.InspectFile(name)
 		if err != nil {
-			return err
+			return true, err
 		}
 		object, err := client.PinVersion(ctx, info.Bucket, info.Key, pinOptions)
 		if err != nil {
-			return err
+			return true, err
 		}
 		defer object.Close()
-		return download(ctx, object, target, progress)
-	})
+		err = download(ctx, object, target, progress)
+		if errors.Is(err, coset.ErrNotFound) {
+			// The key may still exist, so this is a failure, which the tracker would take for a delete.
+			tree.recordResult(err)
+			return true, nil
+		}
+		return object.GetInfo().Version == info.Version, err
+	}))
 	if progress.Stop(); localfs.IsInterruption(ctx, err) {
 		return err
 	}
@@ -151,26 +159,27 @@ func (t *TreeTransfer) ReportOmittedKey(client *coset.Client, source objectpath.
 	return err
 }
 
-// visitKeys calls visit, in parallel, for the keys under source. IsOptional means that the caller has found none, and reports that.
-func visitKeys(
-	ctx context.Context, errorOutput io.Writer, client *coset.Client, source objectpath.Path, isOptional bool,
-	visit func(ctx context.Context, info coset.ObjectInfo, relativeKey string) error,
-) error {
-	prefix, tree := source.GetDirectoryPrefix(), NewTreeTransfer(ctx, errorOutput)
+// visitKeys starts visit for the keys under source, and for the new keys of files that are renamed meanwhile. isOptional means that the
+// caller has found none, and reports that.
+func visitKeys(tree *TreeTransfer, client *coset.Client, source objectpath.Path, isOptional bool, visit VersionVisitor) error {
 	if !isOptional {
 		if err := tree.ReportOmittedKey(client, source); err != nil {
-			return tree.Finish(err)
+			return err
 		}
 	}
-	for info, err := range client.ListAll(tree.Ctx, source.Bucket, prefix) {
+	tracker, err := NewRenameTracker(client, tree, source.Bucket, source.GetDirectoryPrefix(), visit)
+	if err != nil {
+		return err
+	}
+	for info, err := range client.ListAll(tree.Ctx, source.Bucket, source.GetDirectoryPrefix()) {
 		if err == nil {
-			err = tree.StartFile(info.Size, func(ctx context.Context) error { return visit(ctx, info, strings.TrimPrefix(info.Key, prefix)) })
+			err = tracker.StartVisit(info)
 		}
 		if err != nil {
-			return tree.Finish(err)
+			return err
 		}
 	}
-	return tree.Finish(nil)
+	return tracker.VisitRenamedFiles()
 }
 
 // LocalizeKey converts part of a key to a path that stays below the destination directory.

@@ -64,7 +64,7 @@ func (s *fileSystem) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEn
 
 // visitPages calls visit for each page of the entries of a directory.
 func (s *fileSystem) visitPages(prefix string, visit func(coset.ListPage)) error {
-	options := coset.ListOptions{Prefix: prefix, Delimiter: "/"}
+	options := coset.ListOptions{Prefix: prefix, Delimiter: "/", Limit: s.pageLimit}
 	for entryCount := 0; entryCount <= maxEntryCount; {
 		page, err := s.Client.List(s.ctx, s.Bucket, options)
 		if err != nil {
@@ -80,6 +80,64 @@ func (s *fileSystem) visitPages(prefix string, visit func(coset.ListPage)) error
 	return errTooManyEntries
 }
 
+// visitPagesAndWrites is visitPages that misses no renamed entry. The new name of one may be in a page that has been read, so the keys that
+// were written during a listing of several pages follow as a last page, which has nothing but their names and sizes.
+func (s *fileSystem) visitPagesAndWrites(prefix string, visit func(coset.ListPage)) error {
+	firstPage, err := s.Client.List(s.ctx, s.Bucket, coset.ListOptions{Prefix: prefix, Delimiter: "/", Limit: s.pageLimit})
+	if err != nil {
+		return err
+	}
+	if !firstPage.Truncated {
+		visit(firstPage)
+		return nil
+	}
+	start, err := s.Client.ListChanges(s.ctx, s.Bucket, prefix, "")
+	if err != nil {
+		return err
+	}
+	if err := s.visitPages(prefix, visit); err != nil {
+		return err
+	}
+	sizes, err := s.listWrittenKeys(prefix, start.Next)
+	if err != nil {
+		return err
+	}
+	var page coset.ListPage
+	for key, size := range sizes {
+		if name, _, isNested := strings.Cut(key[len(prefix):], "/"); isNested {
+			page.Prefixes = append(page.Prefixes, prefix+name+"/")
+		} else {
+			page.Objects = append(page.Objects, coset.ObjectInfo{Key: key, Size: size})
+		}
+	}
+	visit(page)
+	return nil
+}
+
+// listWrittenKeys returns the size of each key under prefix that was written after cursor, and still exists.
+func (s *fileSystem) listWrittenKeys(prefix string, cursor coset.Cursor) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for isTruncated := true; isTruncated; {
+		page, err := s.Client.ListChanges(s.ctx, s.Bucket, prefix, cursor)
+		if err != nil {
+			return nil, err
+		}
+		if page.HasGap {
+			return nil, refusal{syscall.EAGAIN, "the changes during the listing are unknown, so renamed files may be omitted; list the directory again"}
+		}
+		for _, change := range page.Changes {
+			if change.Kind == coset.ChangeWrite {
+				sizes[change.Key] = change.Size
+			} else if change.Kind == coset.ChangeDelete {
+				delete(sizes, change.Key)
+			}
+		}
+		cursor = page.Next
+		isTruncated = page.Truncated
+	}
+	return sizes, nil
+}
+
 func (s *fileSystem) loadListing(l *listing, prefix string) error {
 	l.entries = nil
 	l.hiddenKey = ""
@@ -92,7 +150,7 @@ func (s *fileSystem) loadListing(l *listing, prefix string) error {
 		s.addEntry(l, prefix, prefix+name)
 	}
 	exists := s.isKeptLocally(prefix)
-	err := s.visitPages(prefix, func(page coset.ListPage) {
+	err := s.visitPagesAndWrites(prefix, func(page coset.ListPage) {
 		exists = exists || len(page.Objects)+len(page.Prefixes) > 0
 		for _, object := range page.Objects {
 			if object.Key != prefix || object.Size > 0 {

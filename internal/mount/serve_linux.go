@@ -38,6 +38,8 @@ type fileSystem struct {
 	// ctx governs the calls of the client. A request's own cancellation would come at any signal, and fail a close with EINTR.
 	ctx         context.Context
 	isWriteOnce bool
+	// pageLimit is the Limit of the pages of a directory. Only tests change it from 0.
+	pageLimit int
 	// device is the number that the kernel has given the mount.
 	device atomic.Uint64
 	// streamSlots holds one element for each reader with read-ahead.

@@ -1,0 +1,55 @@
+package filesync
+
+import (
+	"context"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/clustertest/clienttest"
+	"github.com/tinmoor/coset/internal/localfs"
+	"github.com/tinmoor/coset/internal/objectpath"
+)
+
+// Large files take a quarter of the slots each, so the last one starts only after the first download has renamed it.
+func TestTreeDownloadReachesAFileThatIsRenamedAfterItsListing(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		const bucket = clustertest.Bucket
+		client := clienttest.Open(t, cluster, coset.Options{})
+		copyKey := func(from, to string, isMove bool) {
+			source, err := client.OpenObject(t.Context(), bucket, from)
+			if assert.NoError(t, err) {
+				defer source.Close()
+				_, err = client.Copy(t.Context(), source, bucket, to, coset.CopyOptions{Move: isMove})
+				assert.NoError(t, err)
+			}
+		}
+		clienttest.PutData(t, client, "tree/z", make([]byte, maxSlotsPerFile*slotBytes))
+		expectedNames := []string{"a", "m", "n", "o", "p"}
+		for _, name := range expectedNames[1:] {
+			copyKey("tree/z", "tree/"+name, false)
+		}
+		renamed := make(chan struct{})
+		directory := t.TempDir()
+		download := func(_ context.Context, object *coset.PinnedVersion, _ localfs.Destination, _ *Progress) error {
+			if object.GetInfo().Key == "tree/m" {
+				copyKey("tree/z", "tree/a", true)
+				close(renamed)
+			}
+			<-renamed
+			return os.WriteFile(filepath.Join(directory, filepath.Base(object.GetInfo().Key)), nil, 0o600)
+		}
+		source := objectpath.Path{Bucket: bucket, Key: "tree/"}
+		require.NoError(t, TransferRemoteTree(t.Context(), io.Discard, client, source, &localfs.OutputDirectory{Path: directory}, nil, withoutPrefetch, download))
+		for _, name := range expectedNames {
+			require.FileExists(t, filepath.Join(directory, name))
+		}
+	})
+}
