@@ -24,8 +24,9 @@ purge unconfirmed, by keeping a copy; that is the purpose.
 
 **Limits.**
 - Copies that release 0.5.0 encoded again have no record, and neither have those of its clients and gateways. Rewrites of any client have one.
-- An S3 move across buckets is a copy and a delete. The delete makes the version's last whole copy the same file, if the same lab has made it. After another lab's copy between the two,
-  or a delete by version ID, the purge of the new name misses the earlier copies. That of the old name finds every copy.
+- An S3 move across buckets is a copy and a delete. A lab's delete of a version, also by its ID, makes that lab's last whole copy of it the same file.
+  If the lab copies it again between the two, the purge of the new name misses the earlier copies. The requests equal those of a copy that is followed by a move, and treating every copy as moved would
+  keep all recipients from confirming an erasure. The purge of a later name of the new key misses them too, if that was copied or renamed before the delete. That of the old name finds every copy.
 - A copied part that is replaced, or not selected, still counts.
 - A copy that a restore brings back from the lock log joins a set only if it has one source, and the restored catalog has that.
 

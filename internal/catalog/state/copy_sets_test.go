@@ -139,6 +139,39 @@ func TestCopyAndDeleteByOneLabIsMove(t *testing.T) {
 	}
 }
 
+func TestCopyAndDeleteIsMoveDespiteOtherCopies(t *testing.T) {
+	for name, expected := range map[string][]string{
+		"copy by another lab":  {"archive/between", "archive/earlier"},
+		"copy of a sharer":     {"archive/between", "archive/earlier", "genomes/sharer"},
+		"delete by version ID": {"archive/earlier"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newCopyHarness(t)
+			h.commitKind("inbox", 2)
+			for _, key := range []string{"earlier", "patient"} {
+				h.requireCode(errcode.OK, h.makeEncodedCopy(inTestBucket("inbox"), inOtherBucket(key), false))
+			}
+			deletion := makeDelete("inbox")
+			switch name {
+			case "copy by another lab":
+				command := h.newCommand(h.makeEncodedCopy(inTestBucket("inbox"), inOtherBucket("between"), false))
+				command.Request.Caller = "other-lab"
+				require.NoError(t, h.applyCommand(command).GetError())
+			case "copy of a sharer":
+				h.requireCode(errcode.OK, h.makeCopy("inbox", "sharer", false))
+				h.requireCode(errcode.OK, h.makeEncodedCopy(inTestBucket("sharer"), inOtherBucket("between"), false))
+			default:
+				deletion = makeVersionDelete("inbox", h.describeSource(inTestBucket("inbox")).Version)
+			}
+			command := h.newCommand(deletion)
+			command.Request.Caller = "lab"
+			require.NoError(t, h.applyCommand(command).GetError())
+			h.advanceClock(2 * testRetention)
+			require.Equal(t, expected, h.purgeName(inOtherBucket("patient")))
+		})
+	}
+}
+
 func TestCopyOfPurgedSourceIsRefused(t *testing.T) {
 	h := newCopyHarness(t)
 	h.commitKey("key", 10)
@@ -277,6 +310,7 @@ func TestPurgeNamesEveryDescendant(t *testing.T) {
 			}
 			for _, table := range []byte{
 				schema.TableCopyMember, schema.TableMembersOf, schema.TableSetsOf, schema.TableCopySetName, schema.TableFormerKey, schema.TablePurged,
+				schema.TableLastCopy,
 			} {
 				require.Zero(t, h.countRecords(table), "table %d", table)
 			}

@@ -184,31 +184,32 @@ func (t *Rules) storeWrittenSource(bucket *schema.BucketRecord, key string, obje
 
 // recordWholeCopy ignores a source that has died during the upload of its copy, the member id.
 func (t *Rules) recordWholeCopy(copied *schema.CopiedFile, id segment.ID) {
-	if source := t.FindCopyMember(copied.Member); source != nil {
-		source.LastCopy = &schema.WholeCopy{Member: id, Caller: t.Request.Caller, SourceVersion: copied.Source.Version}
-		t.storeCopyMember(copied.Member, source)
+	if t.FindCopyMember(copied.Member) != nil {
+		t.StoreRecord(schema.MakeLastCopyKey(copied.Member, t.Request.Caller, copied.Source.Version), id)
 	}
 }
 
-// recognizeMove precedes a client's delete of object. If that client has made the last whole copy of it, the copy becomes the same file.
+// recognizeMove accompanies a client's delete of object, which may be nil. The last whole copy that this client has made of it becomes
+// the same file.
 func (t *Rules) recognizeMove(object *schema.ObjectRecord) {
-	if t.Request == nil || !t.HasFormat6() {
+	if object == nil || t.Request == nil || !t.HasFormat6() {
 		return
 	}
-	source := t.getCopyMember(t.FindLastSource(object.Head, object.PartList))
-	last := source.LastCopy
-	if last == nil || last.Caller != t.Request.Caller || !catalog.IsSameVersion(last.SourceVersion, catalog.GetTag(object.Head)) {
+	sourceID := t.FindLastSource(object.Head, object.PartList)
+	var movedID segment.ID
+	if !t.LoadRecord(schema.MakeLastCopyKey(sourceID, t.Request.Caller, catalog.GetTag(object.Head)), &movedID) {
 		return
 	}
-	moved := t.FindCopyMember(last.Member)
-	if moved == nil {
+	source := t.getCopyMember(sourceID)
+	moved := t.FindCopyMember(movedID)
+	if moved == nil || source.OwnSet == (segment.ID{}) {
 		return
 	}
 	t.addCopySetName(source.OwnSet, moved.Bucket, moved.Key)
 	// A copy that has been copied itself meanwhile keeps the names that it has.
-	if moved.OwnSet == (segment.ID{}) && !t.HasKeyWithPrefix(schema.MakeReferencePrefix(last.Member)) {
+	if moved.OwnSet == (segment.ID{}) && !t.HasKeyWithPrefix(schema.MakeReferencePrefix(movedID)) {
 		moved.OwnSet = source.OwnSet
-		t.storeCopyMember(last.Member, moved)
+		t.storeCopyMember(movedID, moved)
 	}
 }
 
@@ -282,6 +283,14 @@ func (t *Rules) endCopyMember(id segment.ID) {
 
 // LeaveCopySets removes an ended member from its sets. It returns what is left of budget; if nothing is, the task is unfinished.
 func (t *Rules) LeaveCopySets(id segment.ID, budget int) int {
+	prefix := schema.MakeCopyKey(schema.TableLastCopy, id)
+	for key := range queries.ScanRecords[segment.ID](&t.View, prefix, schema.MakePrefixEnd(prefix)) {
+		t.DeleteRecord(key)
+		budget--
+		if budget == 0 {
+			return 0
+		}
+	}
 	for set := range t.ScanCopyIndex(schema.TableSetsOf, id) {
 		t.DeleteRecord(schema.MakeCopyKey(schema.TableSetsOf, id, set))
 		t.DeleteRecord(schema.MakeCopyKey(schema.TableMembersOf, set, id))

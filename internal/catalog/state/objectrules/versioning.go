@@ -111,6 +111,7 @@ func (t *Rules) deleteVersion(bucket *schema.BucketRecord, target catalog.Delete
 	if !t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
 		return catalog.DeleteDenied, &summary
 	}
+	t.recognizeMove(entry.Object)
 	if entry.Object != nil {
 		t.destroyAliases(bucket, target.Key, entry.Object.Aliases)
 	}

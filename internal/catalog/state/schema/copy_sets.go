@@ -34,15 +34,16 @@ type CopyMemberRecord struct {
 	SetCount int        `cbor:"6,keyasint,omitempty"`
 	// OnlySource is set while all copied parts of an upload are from one file.
 	OnlySource *CopiedFile `cbor:"7,keyasint,omitempty"`
-	// LastCopy is the last whole copy of the member to another bucket.
-	LastCopy *WholeCopy `cbor:"8,keyasint,omitempty"`
 }
 
-// WholeCopy becomes a move if Caller deletes the version SourceVersion. An S3 client sends a move so.
-type WholeCopy struct {
-	Member        segment.ID  `cbor:"1,keyasint"`
-	Caller        string      `cbor:"2,keyasint"`
-	SourceVersion catalog.Tag `cbor:"3,keyasint"`
+// TableLastCopy has, for each caller and version, its last whole copy to another bucket. That becomes a move if the caller deletes the
+// version. An S3 client sends a move so. The table is empty before format 6.
+const TableLastCopy = 232 // member, hash of caller and version -> member
+
+// MakeLastCopyKey returns the same key for a version and its aliases.
+func MakeLastCopyKey(member segment.ID, caller string, version catalog.Tag) []byte {
+	hash := HashName(caller, string(version[:catalog.VersionIDPrefixLength]))
+	return append(MakeCopyKey(TableLastCopy, member), hash[:]...)
 }
 
 // CopiedFile is the source of a copy, as a member with its own set.
