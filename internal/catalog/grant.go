@@ -21,7 +21,7 @@ var (
 	GrantEndpoint = newEndpoint[grant.Revocation, GrantRecord](0x292, transport.Interactive)
 	// RevocationsEndpoint gives a server the revocations after a sequence.
 	RevocationsEndpoint = newEndpoint[uint64, RevocationPage](0x293, transport.Background)
-	// UnnamedEndpoint lists the segments of current versions that have no name statement in force, for the bucket's administrator.
+	// UnnamedEndpoint lists the segments of versions that have no name statement in force, for the bucket's administrator.
 	UnnamedEndpoint = newEndpoint[UnnamedRequest, UnnamedPage](0x294, transport.Bulk)
 )
 
@@ -55,14 +55,21 @@ type RevocationPage struct {
 }
 
 // UnnamedRequest selects the keys after StartAfter that start with Prefix.
-type UnnamedRequest struct{ Bucket, Prefix, StartAfter string }
+type UnnamedRequest struct {
+	Bucket, Prefix, StartAfter string
+	// IsKept selects the kept versions from KeptCursor on, in place of the current ones. It needs format 6.
+	IsKept     bool   `cbor:"230,keyasint,omitempty"`
+	KeptCursor []byte `cbor:"231,keyasint,omitempty"`
+}
 
-// UnnamedVersion lists segments of the current version of Key.
+// UnnamedVersion lists segments of a version of Key.
 type UnnamedVersion struct {
 	Key      string
 	Segments []SegmentRecord
 	// IsCopy means that Segments are bound to other keys, so that only the version's manifest opens them.
 	IsCopy bool `cbor:",omitempty"`
+	// KeptVersion is nil for the current version.
+	KeptVersion *Tag `cbor:"230,keyasint,omitempty"`
 }
 
 // UnnamedPage may be empty and truncated.
@@ -70,6 +77,7 @@ type UnnamedPage struct {
 	Versions       []UnnamedVersion
 	IsTruncated    bool
 	NextStartAfter string
+	NextKeptCursor []byte `cbor:"230,keyasint,omitempty"`
 }
 
 // NewUnknownGrantError returns errcode.ErrNotFound for the grant id.

@@ -148,3 +148,21 @@ func TestPurgeNamesTheCopiesOfRecipients(t *testing.T) {
 		require.ErrorIs(f, err, coset.ErrPermission)
 	})
 }
+
+func TestRecipientReadsARenamedFileThatWasKeptAtItsGrant(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "bucket versioning genomes on")
+		f.owner.putLarge("private/sample")
+		f.owner.runCommand(0, "mv genomes/private/sample genomes/shared/sample")
+		segments := f.listSegments("shared/sample")
+		f.owner.runCommand(0, "rm genomes/shared/sample")
+		f.createGrant("shared/", "read,list", "1h")
+		// The statements of a kept version give no access to it.
+		time.Sleep(2 * f.GetConfig().Timing.Retention)
+		f.requireServed(0, segments...)
+
+		f.owner.runCommand(0, "undelete genomes/shared/sample")
+		time.Sleep(5 * time.Second)
+		f.requireServed(f.GetConfig().CountShares(), segments...)
+	})
+}

@@ -65,26 +65,3 @@ func TestKnownBugPurgeMissesCopyFromBeforeTheUpgrade(t *testing.T) {
 		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.NotEmpty(t, record.Copies) })
 	})
 }
-
-func TestKnownBugRecipientIsRefusedARenamedFile(t *testing.T) {
-	runWithFixture(t, func(f *fixture) {
-		f.owner.runCommand(0, "bucket versioning genomes on")
-		f.owner.putLarge("private/sample")
-		f.owner.runCommand(0, "mv genomes/private/sample genomes/shared/sample")
-		f.owner.runCommand(0, "rm genomes/shared/sample")
-		f.createGrant("shared/", "read,list", "1h")
-		f.owner.runCommand(0, "undelete genomes/shared/sample")
-		require.Contains(f, f.visitor.runCommand(0, "ls genomes/shared/"), "shared/sample")
-		segments := f.listSegments("shared/sample")
-		lowestServedCount := f.GetConfig().CountShares()
-		for _, id := range segments {
-			lowestServedCount = min(lowestServedCount, f.visitor.countServedShares(f.GetConfig().ListServers(), id))
-		}
-		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Positive(t, lowestServedCount) })
-
-		// A repetition of the grant is the remedy.
-		f.createGrant("shared/", "read,list", "1h")
-		time.Sleep(5 * time.Second)
-		f.requireServed(f.GetConfig().CountShares(), segments...)
-	})
-}

@@ -2,6 +2,7 @@
 package owner
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -45,26 +46,41 @@ func (o *Owner) runWithTimeout(ctx context.Context, call func(context.Context) e
 // NameSegments signs a name statement for each segment below prefix that has none in force: those that release 0.4.0 wrote, the
 // sources of copies, and those whose signer has lost its access. It first opens each under its key, so that the catalog cannot get another file's named.
 func (o *Owner) NameSegments(ctx context.Context, bucket, prefix string) error {
-	request := catalog.UnnamedRequest{Bucket: bucket, Prefix: prefix}
-	for page := (&catalog.UnnamedPage{IsTruncated: true}); page.IsTruncated; request.StartAfter = page.NextStartAfter {
+	if err := o.namePages(ctx, catalog.UnnamedRequest{Bucket: bucket, Prefix: prefix}); err != nil {
+		return err
+	}
+	err := o.runWithTimeout(ctx, func(ctx context.Context) error { return o.Catalog.RequireFormat6(ctx, "the names of kept versions") })
+	if errors.Is(err, errcode.ErrPrecondition) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// An undelete or a promotion can make a kept version current, and signs no statement.
+	return o.namePages(ctx, catalog.UnnamedRequest{Bucket: bucket, Prefix: prefix, IsKept: true})
+}
+
+func (o *Owner) namePages(ctx context.Context, request catalog.UnnamedRequest) error {
+	for page := (&catalog.UnnamedPage{IsTruncated: true}); page.IsTruncated; {
 		err := o.runWithTimeout(ctx, func(ctx context.Context) (err error) {
 			page, err = o.Catalog.ListUnnamedSegments(ctx, request)
 			return err
 		})
-		if err == nil && page.IsTruncated && page.NextStartAfter <= request.StartAfter {
+		if err == nil && page.IsTruncated && page.NextStartAfter <= request.StartAfter && bytes.Compare(page.NextKeptCursor, request.KeptCursor) <= 0 {
 			err = errcode.New(errcode.Corrupt, "the catalog's listing of unnamed segments does not advance")
 		}
 		if err != nil {
 			return err
 		}
-		versions := slices.DeleteFunc(page.Versions, func(version catalog.UnnamedVersion) bool { return !objectpath.CoversKey(prefix, version.Key) })
-		names, err := o.signNames(ctx, bucket, versions)
+		versions := slices.DeleteFunc(page.Versions, func(version catalog.UnnamedVersion) bool { return !objectpath.CoversKey(request.Prefix, version.Key) })
+		names, err := o.signNames(ctx, request.Bucket, versions)
 		if err != nil {
 			return err
 		}
-		if err := o.addNames(ctx, bucket, names); err != nil {
+		if err := o.addNames(ctx, request.Bucket, names); err != nil {
 			return err
 		}
+		request.StartAfter = page.NextStartAfter
+		request.KeptCursor = page.NextKeptCursor
 	}
 	return nil
 }
@@ -96,16 +112,24 @@ func (o *Owner) signName(id segment.ID, key string) catalog.SegmentName {
 	return catalog.SegmentName{ID: id, Key: key, Signature: o.Credentials.SignMessage(segment.FormatNameStatement(id, key)).Value}
 }
 
-// nameCopy is NameSources for the current version of key. It skips one that has ended since the listing.
-func (o *Owner) nameCopy(ctx context.Context, bucket, key string) error {
-	version, _, err := o.openVersion(ctx, bucket, key)
+// nameCopy is NameSources for a listed version. It skips one that has ended since the listing.
+func (o *Owner) nameCopy(ctx context.Context, bucket string, listed catalog.UnnamedVersion) error {
+	version, _, err := o.openVersion(ctx, bucket, listed)
 	if err == nil {
-		err = o.NameSources(ctx, version, bucket, key)
+		err = o.NameSources(ctx, version, bucket, listed.Key)
 	}
 	if err != nil && !errors.Is(err, errcode.ErrNotFound) && !errors.Is(err, errcode.ErrVersionExpired) {
-		return fmt.Errorf("verify the sources of %s: %w", objectpath.Path{Bucket: bucket, Key: key}, err)
+		return fmt.Errorf("verify the sources of %s: %w", describeVersion(bucket, listed), err)
 	}
 	return nil
+}
+
+func describeVersion(bucket string, listed catalog.UnnamedVersion) string {
+	path := objectpath.Path{Bucket: bucket, Key: listed.Key}
+	if listed.KeptVersion != nil {
+		return fmt.Sprintf("version %x of %s", *listed.KeptVersion, path)
+	}
+	return path.String()
 }
 
 // signNames skips the extents, which only their writer names, and the segments that have died since the listing.
@@ -115,7 +139,7 @@ func (o *Owner) signNames(ctx context.Context, bucket string, versions []catalog
 	group.SetLimit(openSegmentCount)
 	for _, version := range versions {
 		if version.IsCopy {
-			group.Go(func() error { return o.nameCopy(ctx, bucket, version.Key) })
+			group.Go(func() error { return o.nameCopy(ctx, bucket, version) })
 			continue
 		}
 		for _, record := range version.Segments {
@@ -123,10 +147,10 @@ func (o *Owner) signNames(ctx context.Context, bucket string, versions []catalog
 				continue
 			}
 			group.Go(func() error {
-				if err := o.openSegment(ctx, bucket, version.Key, record); errors.Is(err, errcode.ErrVersionExpired) {
+				if err := o.openSegment(ctx, bucket, version, record); errors.Is(err, errcode.ErrVersionExpired) {
 					return nil
 				} else if err != nil {
-					return fmt.Errorf("verify that a segment belongs to %s: %w", objectpath.Path{Bucket: bucket, Key: version.Key}, err)
+					return fmt.Errorf("verify that a segment belongs to %s: %w", describeVersion(bucket, version), err)
 				}
 				name := o.signName(record.Descriptor.ComputeID(), version.Key)
 				mutex.Lock()
@@ -140,9 +164,9 @@ func (o *Owner) signNames(ctx context.Context, bucket string, versions []catalog
 	return names, err
 }
 
-// openSegment succeeds only if the trailer of the segment was sealed for key.
-func (o *Owner) openSegment(ctx context.Context, bucket, key string, record catalog.SegmentRecord) error {
-	binding := segment.Binding{Key: key, Upload: record.Upload, PartNumber: record.PartNumber, Role: segment.RoleObject}
+// openSegment succeeds only if the trailer of the segment was sealed for listed.Key.
+func (o *Owner) openSegment(ctx context.Context, bucket string, listed catalog.UnnamedVersion, record catalog.SegmentRecord) error {
+	binding := segment.Binding{Key: listed.Key, Upload: record.Upload, PartNumber: record.PartNumber, Role: segment.RoleObject}
 	if record.PartNumber != 0 {
 		binding.Role = segment.RolePart
 	}
@@ -150,7 +174,7 @@ func (o *Owner) openSegment(ctx context.Context, bucket, key string, record cata
 	// The trailer of a head with parts is valid only together with their list.
 	if record.PartNumber == 0 && record.Upload != (catalog.UploadID{}) {
 		var head segment.ID
-		if version, head, err = o.openVersion(ctx, bucket, key); errors.Is(err, errcode.ErrNotFound) || err == nil && head != record.Descriptor.ComputeID() {
+		if version, head, err = o.openVersion(ctx, bucket, listed); errors.Is(err, errcode.ErrNotFound) || err == nil && head != record.Descriptor.ComputeID() {
 			return errcode.ErrVersionExpired
 		}
 	}
@@ -160,13 +184,13 @@ func (o *Owner) openSegment(ctx context.Context, bucket, key string, record cata
 	return err
 }
 
-// openVersion returns the current version of key, and the ID of its head.
-func (o *Owner) openVersion(ctx context.Context, bucket, key string) (version *download.Version, head segment.ID, err error) {
+// openVersion returns listed.KeptVersion, or else the current version of listed.Key, and the ID of its head.
+func (o *Owner) openVersion(ctx context.Context, bucket string, listed catalog.UnnamedVersion) (version *download.Version, head segment.ID, err error) {
 	err = o.runWithTimeout(ctx, func(ctx context.Context) error {
-		record, err := o.Catalog.Lookup(ctx, bucket, key)
+		record, err := o.Catalog.LookupVersion(ctx, catalog.LookupRequest{Bucket: bucket, Key: listed.Key, Version: listed.KeptVersion})
 		if err == nil {
 			head = record.Head.Descriptor.ComputeID()
-			version, err = o.Downloader.OpenVersion(bucket, key, record)
+			version, err = o.Downloader.OpenVersion(bucket, listed.Key, record)
 		}
 		return err
 	})

@@ -163,25 +163,53 @@ func (v *View) isOfUpload(id segment.ID, upload catalog.UploadID) bool {
 // ListUnnamedSegments returns the segments of whole current versions that have no statement for their key which isNamed accepts.
 func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func(name *grant.Name) bool) *catalog.UnnamedPage {
 	page, scannedCount, size := new(catalog.UnnamedPage), 0, 0
-	prefix := schema.MakeObjectKey(request.Bucket, request.Prefix)
-	start := max(string(prefix), string(schema.MakeNextKey(schema.MakeObjectKey(request.Bucket, request.StartAfter))))
-	for recordKey, object := range ScanRecords[schema.ObjectRecord](v, []byte(start), schema.MakePrefixEnd(prefix)) {
+	for recordKey, entry := range v.scanNameableEntries(request) {
 		if page.IsTruncated = scannedCount >= catalog.MaxSegmentBatchSize || size >= maxUnnamedPageSize; page.IsTruncated {
 			break
 		}
-		version, ids := catalog.UnnamedVersion{Key: schema.GetObjectName(request.Bucket, recordKey)}, []segment.ID{object.Head}
-		ids = slices.AppendSeq(ids, v.ScanListedSegments(object.PartList)) // Tags always have the statement of their writer.
+		version := catalog.UnnamedVersion{Key: entry.Key}
+		page.NextStartAfter = entry.Key
+		if request.IsKept {
+			page.NextKeptCursor = schema.MakeNextKey(slices.Clone(recordKey))
+			version.KeptVersion = new(entry.GetSummary().ID)
+		}
+		object := entry.Object
+		if v.SelectUsable(object, objectlock.UseUnderGrant) == nil {
+			scannedCount++
+			continue
+		}
+		ids := slices.AppendSeq([]segment.ID{object.Head}, v.ScanListedSegments(object.PartList)) // Tags always have the statement of their writer.
 		for _, id := range ids {
-			if v.SelectUsable(object, objectlock.UseUnderGrant) != nil && !v.HasName(id, version.Key, isNamed) {
+			if !v.HasName(id, version.Key, isNamed) {
 				version.Segments = append(version.Segments, v.RequireSegment(id).Record)
 				version.IsCopy = version.IsCopy || v.RequireSegment(object.Head).Record.Descriptor.IsCopy
 			}
 		}
-		if page.NextStartAfter, scannedCount = version.Key, scannedCount+len(ids); len(version.Segments) > 0 {
+		scannedCount += len(ids)
+		if len(version.Segments) > 0 {
 			page.Versions, size = append(page.Versions, version), size+len(codec.Marshal(&version))
 		}
 	}
 	return page
+}
+
+// scanNameableEntries yields the current versions or the history entries that request selects, each with the key of its record.
+func (v *View) scanNameableEntries(request *catalog.UnnamedRequest) iter.Seq2[[]byte, *schema.HistoryRecord] {
+	if request.IsKept {
+		prefix := schema.MakeNameBound(schema.TableHistory, request.Bucket, request.Prefix)
+		end := schema.MakePrefixEnd(prefix)
+		start := min(max(string(prefix), string(request.KeptCursor)), string(end))
+		return ScanRecords[schema.HistoryRecord](v, []byte(start), end)
+	}
+	return func(yield func([]byte, *schema.HistoryRecord) bool) {
+		prefix := schema.MakeObjectKey(request.Bucket, request.Prefix)
+		start := max(string(prefix), string(schema.MakeNextKey(schema.MakeObjectKey(request.Bucket, request.StartAfter))))
+		for recordKey, object := range ScanRecords[schema.ObjectRecord](v, []byte(start), schema.MakePrefixEnd(prefix)) {
+			if !yield(recordKey, &schema.HistoryRecord{Key: schema.GetObjectName(request.Bucket, recordKey), Object: object}) {
+				return
+			}
+		}
+	}
 }
 
 // maxUnnamedPageSize leaves room in a reply for one version with catalog.MaxPartCount parts.
