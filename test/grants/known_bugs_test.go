@@ -65,3 +65,25 @@ func TestKnownBugPurgeMissesCopyFromBeforeTheUpgrade(t *testing.T) {
 		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.NotEmpty(t, record.Copies) })
 	})
 }
+
+func TestKnownBugRecipientIsRefusedARenamedFile(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.createGrant("shared/", "read,list", "1h")
+		sequencer := f.addLab("sequencer", "genomes:read+write")
+		sequencer.putLarge("private/sample")
+		sequencer.runCommand(0, "mv genomes/private/sample genomes/shared/sample")
+		f.applyConfig(f.Identity.RevokePeer(sequencer.session.Credentials.GetSelf()))
+		require.Contains(f, f.visitor.runCommand(0, "ls genomes/shared/"), "shared/sample")
+		segments := f.listSegments("shared/sample")
+		lowestServedCount := f.GetConfig().CountShares()
+		for _, id := range segments {
+			lowestServedCount = min(lowestServedCount, f.visitor.countServedShares(f.GetConfig().ListServers(), id))
+		}
+		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Positive(t, lowestServedCount) })
+
+		// A repetition of the grant is the remedy.
+		f.createGrant("shared/", "read,list", "1h")
+		time.Sleep(5 * time.Second)
+		f.requireServed(f.GetConfig().CountShares(), segments...)
+	})
+}

@@ -8,10 +8,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
+	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -316,4 +318,18 @@ func TestPurgeNamesEveryDescendant(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownBugPurgeMissesCopyThatOverlapsAMoveByTheSameLab(t *testing.T) {
+	h := newCopyHarness(t)
+	h.commitKind("inbox", 2)
+	for _, key := range []string{"patient", "between"} {
+		h.requireCode(errcode.OK, h.makeEncodedCopy(inTestBucket("inbox"), inOtherBucket(key), false))
+	}
+	deletion := h.newCommand(makeDelete("inbox"))
+	deletion.Request.Caller = "lab"
+	require.NoError(t, h.applyCommand(deletion).GetError())
+	h.advanceClock(2 * testRetention)
+	holders := h.purgeName(inOtherBucket("patient"))
+	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Contains(t, holders, "archive/between") })
 }

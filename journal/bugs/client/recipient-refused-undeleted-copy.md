@@ -10,6 +10,7 @@
 
 **Cost.** `grant create` scans the prefix's history, and reads one row of each segment there that has no statement. It fails, and names the version, if one of those is lost.
 
-**What remains.** A statement ends with its signer's read grant. The recipient is then refused until `grant create` is repeated.
+**What remains.** A statement ends with its signer's read grant. The recipient is then refused until `grant create` is repeated (`TestKnownBugRecipientIsRefusedARenamedFile`).
+The servers cannot tell the earlier statements of a revoked key from those that its thief signs later.
 
 **Test.** `TestRecipientReadsARenamedFileThatWasKeptAtItsGrant`.
