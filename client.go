@@ -118,12 +118,20 @@ func (c *Client) Close() error {
 }
 
 // Admit precedes an operation whose caller prefers a quick ErrOverloaded to a wait, as a service does. It fails if the cluster or this
-// machine is overloaded and the client has a backlog. Without it, operations wait in order for up to the timeout.
+// machine is overloaded and the client has a backlog, or if the catalog's cores are saturated. Without it, operations wait in order for up to the timeout.
 //
 // A read under admitted also fails if the servers refuse it, until confirm is called. Call that before using the first bytes: it
 // returns any such refusal, and later there is none.
 func (c *Client) Admit(ctx context.Context) (admitted context.Context, confirm func() error, err error) {
-	return c.engine.Admit(ctx)
+	admitted, confirm, err = c.engine.Admit(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	admitted, err = c.cluster.Catalog.Admit(admitted)
+	if err != nil {
+		return nil, nil, err
+	}
+	return admitted, confirm, nil
 }
 
 // GetMemoryLimit returns the effective Options.MemoryLimit, in bytes.

@@ -7,6 +7,7 @@ import (
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport/rawtcp"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -28,6 +29,16 @@ type Request struct {
 	allocatedSize int
 	reply         outgoingMessage
 	replyBody     *buffer.Buffer
+}
+
+// GetWaitTime returns a lower bound of the time since the request reached this machine. That includes its wait in the kernel, for the read loop.
+func (r *Request) GetWaitTime() time.Duration {
+	waitTime := wait.GetMonotonicTime() - r.arrivalTime
+	tcpConn := findTCPConn(r.connection.socket.Conn)
+	if tcpConn == nil {
+		return waitTime
+	}
+	return max(waitTime, rawtcp.GetReceiveAge(tcpConn))
 }
 
 // TakeBody transfers the ownership of Body to the handler. It returns nil for an empty body.

@@ -56,6 +56,45 @@ func TestBurstOfNewLabsDoesNotMultiplyTheirRequests(t *testing.T) {
 	})
 }
 
+// The voters' cores carry about 215 operations per second here. A permit costs as much as a lookup in this model, and a fifth of one on a real core.
+func TestTwiceTheCapacityOfTheCoresKeepsTheLeaderAndServesServers(t *testing.T) {
+	t.Parallel()
+	const labCount, capacity, requestCost = 50, 215, 6 * time.Millisecond
+	runWithModelledCores(t, func(t *testing.T, cluster *clustertest.Cluster, processors *catalogload.Processors) {
+		load := catalogload.New(t, cluster, labCount)
+		load.RefusesOverload = true
+		client := cluster.GetServer(cluster.ResolveTargets("g02s03")[0]).Catalog
+		load.Run(capacity, 500*time.Millisecond)
+		before, err := cluster.Session.Catalog.GetStatus(t.Context())
+		require.NoError(t, err)
+		startTime := time.Now()
+
+		processors.SetRequestCost(requestCost)
+		var overload sync.WaitGroup
+		var result catalogload.Result
+		overload.Go(func() { result = load.Run(2*capacity, 6*time.Second) })
+		time.Sleep(4 * time.Second)
+		queryTime := time.Now()
+		_, err = client.ListPlacementSegments(t.Context(), 1, 0, 1)
+		queryDuration := time.Since(queryTime)
+		overload.Wait()
+		t.Logf("%+v; the server's query took %s", result, queryDuration)
+		assert.NoError(t, err)
+		assert.Less(t, queryDuration, 3*time.Second)
+		assert.Greater(t, result.Goodput, 0.6*capacity)
+
+		time.Sleep(3 * time.Second)
+		result = load.Run(capacity/4, time.Second)
+		assert.Zero(t, result.FailureCount)
+		assert.Less(t, result.P50, 200*time.Millisecond)
+		minTermDuration := time.Since(startTime)
+		after, err := cluster.Session.Catalog.GetStatus(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, before.Leader, after.Leader)
+		assert.GreaterOrEqual(t, after.TermDuration, minTermDuration)
+	})
+}
+
 // The voters' cores carry about 35 operations per second here.
 func TestKnownBugSaturatedCoresDelayTheQueriesOfServers(t *testing.T) {
 	t.Parallel()

@@ -115,6 +115,9 @@ func newCall[Request, Value any](client *Client, endpoint transport.Endpoint[Req
 
 // run returns when no attempt is in flight any more, so isAmbiguous is then final.
 func (c *call[Request, Value]) run(ctx context.Context) (*catalog.Reply[Value], error) {
+	if err := c.waitForPermit(ctx); err != nil {
+		return nil, addContextError(ctx, err)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	dialContext, cancelDials := context.WithCancel(ctx)
 	c.dialContext = dialContext
@@ -260,7 +263,13 @@ func (c *call[Request, Value]) sendRequest(ctx, dialContext context.Context, ser
 	if c.route != toAnyServer { // A request for the map has the whole lineage, and gets a newer one from any server.
 		body = c.client.encodeRequestBody(ctx)
 	}
-	return c.endpoint.CallWithBody(ctx, c.client.transport, server, request, body)
+	response, err := c.client.transport.Call(ctx, server, c.endpoint.NewMessage(request, body))
+	c.client.gate.RecordResponse(server, response, err)
+	if err != nil {
+		return nil, err
+	}
+	response.Body.Release()
+	return c.endpoint.DecodeResponse(response.Header)
 }
 
 // handleResult reports whether result ends the call, and with which error.

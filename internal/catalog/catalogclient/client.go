@@ -1,12 +1,14 @@
 package catalogclient
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/topology"
@@ -58,6 +60,7 @@ type Client struct {
 	// hasQueriedResult is set once the client has asked voters to confirm a mutation.
 	hasQueriedResult atomic.Bool
 
+	gate           *backlog.Gate
 	versionRefusal atomic.Pointer[versionRefusal]
 	latencies      latencyTable
 	// disputedMethods has, as keys, the methods whose last query needed a third answer.
@@ -71,11 +74,18 @@ func NewClient(transportClient *transport.Client, credentials *identity.Credenti
 
 // NewClientInZone is NewClient for a process that runs in zone, which is negative if that is unknown.
 func NewClientInZone(transportClient *transport.Client, credentials *identity.Credentials, zone int) *Client {
-	return &Client{
+	c := &Client{
 		zone:      zone,
 		transport: transportClient, credentials: credentials, lineage: lineage.NewTracker(credentials),
 		voterOffset: rand.IntN(1 << 20), createdAt: time.Now(),
 	}
+	c.gate = backlog.NewGate(transportClient, c.getVoters, c.leader.Load)
+	return c
+}
+
+// Admit precedes an operation whose caller prefers errcode.ErrOverloaded to a wait for voters with saturated cores.
+func (c *Client) Admit(ctx context.Context) (admitted context.Context, err error) {
+	return c.gate.Admit(ctx)
 }
 
 // GetConfig returns the configuration of the client's credentials.

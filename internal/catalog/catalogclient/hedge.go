@@ -1,10 +1,12 @@
 package catalogclient
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -76,6 +78,23 @@ func (p *attemptPacer) recordResult(err error, duration time.Duration) bool {
 // getMinDelay returns half of the silence, so that the number of attempts grows with the logarithm of the voters' latency.
 func (p *attemptPacer) getMinDelay() time.Duration {
 	return min(time.Since(p.silenceStart)/2, maxHedgeDelay)
+}
+
+// auxiliaryMethods prepare or confirm another request, which has its own permit.
+var auxiliaryMethods = []transport.Method{
+	catalog.PositionEndpoint.Method, catalog.BucketHintEndpoint.Method, catalog.ResultEndpoint.Method, catalog.AwaitResultEndpoint.Method,
+}
+
+// waitForPermit delays a lab's call while the cores of its voters are saturated.
+func (c *call[Request, Value]) waitForPermit(ctx context.Context) error {
+	switch {
+	case c.route == toAnyServer || slices.Contains(auxiliaryMethods, c.endpoint.Method):
+		return nil
+	case c.route == toLeader:
+		return c.client.gate.WaitForLeader(ctx)
+	default:
+		return c.client.gate.WaitForQuorum(ctx)
+	}
 }
 
 // moveLeaderToEnd spares the leader, which is the busiest voter, the queries that the others can answer.

@@ -53,8 +53,18 @@ func (c *Client) findVersion(ctx context.Context, request *catalog.LookupRequest
 		return c.queryVersion(ctx, request)
 	}
 	stamped := catalog.StampedLookupRequest{Bucket: request.Bucket, Key: request.Key, Parts: request.Parts, Purpose: request.Purpose}
-	lookup := &leaderlessLookup{client: c, request: stamped}
-	version, code, isDecided := lookup.run(ctx)
+	var lookup *leaderlessLookup
+	var version *catalog.Version
+	var code errcode.Code
+	var isDecided bool
+	// The fallback would cost voters with saturated cores more than a repetition does.
+	for lookup == nil || !isDecided && lookup.hasSaturatedVoters && c.gate.IsClosed() {
+		if err := c.gate.WaitForQuorum(ctx); err != nil {
+			return nil, addContextError(ctx, err)
+		}
+		lookup = &leaderlessLookup{client: c, request: stamped}
+		version, code, isDecided = lookup.run(ctx)
+	}
 	if !isDecided {
 		// Overloaded voters refuse the fallback, but still answer the requests that they have. The first decision counts.
 		queryContext, cancel := context.WithCancel(context.WithValue(ctx, preferredVotersKey{}, lookup.listKnownVoters(lookup.namedVoters)))

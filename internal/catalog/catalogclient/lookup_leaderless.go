@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -58,6 +59,8 @@ type leaderlessLookup struct {
 	isVersionLate, hasRepeatedVersionRequest bool
 	// hasOutdatedVoters means that an answer names a membership of which voters contains no quorum.
 	hasOutdatedVoters bool
+	// hasSaturatedVoters means that a voter has refused with backlog.ErrSaturated.
+	hasSaturatedVoters bool
 	// namedVoters is the membership that the last answer named. It is unconfirmed, so it only orders the fallback's attempts.
 	namedVoters []topology.ServerID
 }
@@ -209,7 +212,9 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	if !errors.Is(call.Err, transport.ErrNotSent) {
 		l.replyCount++
 	}
+	l.client.gate.RecordResponse(call.Server, call.Response, call.Err)
 	if call.Err != nil {
+		l.hasSaturatedVoters = l.hasSaturatedVoters || backlog.IsRefusal(call.Err)
 		return false
 	}
 	call.Response.Body.Release()

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/identity"
 )
@@ -47,6 +48,8 @@ func (e entryQueues) admitPeer(ctx context.Context, peer *identity.Peer) (releas
 
 // admission holds the queues of a voter. No request of a server waits behind a lab's, so no overload stops repair or the controller.
 type admission struct {
+	// cores refuses the requests of labs before any queue, while they wait too long for a core.
+	cores *backlog.Meter
 	// queryEntry is for the endpoints that always use ReadIndex, and requestEntry for the others.
 	queryEntry, requestEntry entryQueues
 	// A lab's request holds a slot of lookups or queries while it reads the database, and one of mutations during its proposal.
@@ -56,6 +59,7 @@ type admission struct {
 func newAdmission() admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return admission{
+		cores: new(backlog.Meter),
 		queryEntry: entryQueues{
 			labs:    fairqueue.NewBounded("the catalog", "queries", labQuerySlotCount, maxLabWaiterCount),
 			servers: fairqueue.NewBounded("the catalog", "queries of servers", serverQuerySlotCount, maxServerWaiterCount),

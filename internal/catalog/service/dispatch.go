@@ -31,7 +31,22 @@ func registerInQueue[Request, Value any](s *Service, entry entryQueues, endpoint
 		}
 		return value, err
 	}
-	s.options.Server.Handle(endpoint.Method, newReplyHandler(s, entry, endpoint, auditedHandler))
+	s.registerMethod(endpoint.Method, nil, newReplyHandler(s, entry, endpoint, auditedHandler))
+}
+
+// registerMethod makes the read loop refuse a request while the cores are saturated, before it is decoded or gets a goroutine.
+// inline may be nil.
+func (s *Service) registerMethod(method transport.Method, inline, blocking transport.Handler) {
+	checkedInline := func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		if err := s.admission.cores.CheckRequest(request); err != nil {
+			return transport.Response{}, err
+		}
+		if inline == nil {
+			return transport.Response{}, transport.ErrWouldBlock
+		}
+		return inline(ctx, request)
+	}
+	s.options.Server.Register(method, transport.Handlers{Inline: checkedInline, Blocking: blocking})
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a
@@ -66,7 +81,11 @@ func newReplyHandler[Request, Value any](s *Service, entry entryQueues, endpoint
 		if person != "" {
 			ctx = catalog.WithPerson(ctx, person)
 		}
-		return serve(catalog.WithCallID(ctx, id), request)
+		response, err := serve(catalog.WithCallID(ctx, id), request)
+		if err == nil && !request.Peer.IsServer() {
+			s.admission.cores.MarkResponse(&response)
+		}
+		return response, err
 	}
 }
 

@@ -78,7 +78,7 @@ func (s *Service) registerStampedLookup() {
 		}
 		return response, err
 	}
-	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handler})
+	s.registerMethod(catalog.StampedLookupEndpoint.Method, inline, handler)
 }
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,

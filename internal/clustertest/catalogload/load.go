@@ -3,22 +3,17 @@ package catalogload
 
 import (
 	"context"
-	"encoding/binary"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/client/session"
 	"github.com/tinmoor/coset/internal/clustertest"
-	"github.com/tinmoor/coset/internal/coding/segment"
 )
 
 const (
@@ -30,11 +25,13 @@ const (
 
 // Load is a set of labs, which have no connections before its first run.
 type Load struct {
+	// RefusesOverload makes each operation call Admit first, as the gateway does.
+	RefusesOverload bool
+
 	t          testing.TB
 	sessions   []*session.Session
 	random     *rand.Rand
 	startCount int
-	lastNonce  atomic.Uint64
 }
 
 // Result describes one run.
@@ -51,7 +48,7 @@ func New(t testing.TB, cluster *clustertest.Cluster, labCount int) *Load {
 	l := &Load{t: t, random: rand.New(rand.NewPCG(1, 1))}
 	var commits sync.WaitGroup
 	for index := range keyCount {
-		commits.Go(func() { assert.NoError(t, l.commitKey(t.Context(), cluster.Session, index)) })
+		commits.Go(func() { assert.NoError(t, CommitKey(t.Context(), cluster.Session, index)) })
 	}
 	commits.Wait()
 	require.False(t, t.Failed())
@@ -71,13 +68,17 @@ func (l *Load) Run(rate float64, duration time.Duration) (result Result) {
 		operations.Go(func() {
 			ctx, cancel := context.WithTimeout(l.t.Context(), operationTimeout)
 			defer cancel()
-			startTime, runOperation := time.Now(), l.commitKey
+			startTime, runOperation := time.Now(), CommitKey
 			if isLookup {
-				runOperation = l.lookUpKey
+				runOperation = LookUpKey
+			}
+			if l.RefusesOverload {
+				runOperation = WithAdmission(runOperation)
 			}
 			err := runOperation(ctx, lab, keyIndex)
 			mutex.Lock()
 			defer mutex.Unlock()
+			assert.NotErrorIs(l.t, err, ErrWrongVersion)
 			if latencies = append(latencies, time.Since(startTime)); err != nil {
 				result.FailureCount++
 			} else if time.Now().Before(endTime) {
@@ -90,33 +91,4 @@ func (l *Load) Run(rate float64, duration time.Duration) (result Result) {
 	slices.Sort(latencies)
 	result.OperationCount, result.P50, result.P99 = len(latencies), latencies[len(latencies)/2], latencies[len(latencies)*99/100]
 	return result
-}
-
-func formatKey(index int) string { return fmt.Sprintf("cohort/sample-%06d.vcf", index) }
-
-func (l *Load) lookUpKey(ctx context.Context, lab *session.Session, index int) error {
-	lab.Catalog.PrefetchMap()
-	version, err := lab.Catalog.Lookup(ctx, clustertest.Bucket, formatKey(index))
-	if err == nil {
-		assert.Equal(l.t, int64(index+1), version.Size)
-	}
-	return err
-}
-
-// commitKey commits a segment of index+1 bytes that no server stores.
-func (l *Load) commitKey(ctx context.Context, lab *session.Session, index int) error {
-	lab.Catalog.PrepareMutation()
-	clusterMap, err := lab.Catalog.GetMap(ctx)
-	if err != nil {
-		return err
-	}
-	config, placement := lab.Credentials.GetConfig(), &clusterMap.Placements[0]
-	descriptor := segment.Descriptor{Writer: lab.Credentials.GetSelf().Name, Bucket: clustertest.Bucket, Dimension: config.Dimension, UploadEpoch: clusterMap.UploadEpoch}
-	binary.BigEndian.PutUint64(descriptor.Nonce[:], l.lastNonce.Add(1))
-	head := catalog.WrittenSegment{Record: catalog.SegmentRecord{Descriptor: descriptor, Placement: placement.ID, DataLength: int64(index + 1), TrailerLength: 128}}
-	for _, server := range placement.ListServers(config) {
-		head.Acknowledgements = append(head.Acknowledgements, clusterMap.GetServer(server).Disk)
-	}
-	_, err = lab.Catalog.Commit(ctx, catalog.CommitRequest{Key: formatKey(index), Head: head})
-	return err
 }
