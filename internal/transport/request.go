@@ -31,9 +31,12 @@ type Request struct {
 	replyBody     *buffer.Buffer
 }
 
+// GetTimeSinceRead returns the time since the read loop received the end of the request.
+func (r *Request) GetTimeSinceRead() time.Duration { return wait.GetMonotonicTime() - r.arrivalTime }
+
 // GetWaitTime returns a lower bound of the time since the request reached this machine. That includes its wait in the kernel, for the read loop.
 func (r *Request) GetWaitTime() time.Duration {
-	waitTime := wait.GetMonotonicTime() - r.arrivalTime
+	waitTime := r.GetTimeSinceRead()
 	tcpConn := findTCPConn(r.connection.socket.Conn)
 	if tcpConn == nil {
 		return waitTime

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
@@ -160,6 +161,9 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 			if isFinal, err := c.handleResult(result); isFinal && !c.isVoterAtFault(ctx, err) {
 				c.executors = append(c.executors, result.server)
 				return result.reply, err
+			}
+			if backlog.IsRefusal(result.err) && len(c.pending) == 0 {
+				_ = c.waitForPermit(ctx) // It fails only when ctx ends, which ends the loop.
 			}
 			if !c.pacer.recordResult(result.err, result.duration) {
 				startCount = 0

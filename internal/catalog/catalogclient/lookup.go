@@ -57,13 +57,17 @@ func (c *Client) findVersion(ctx context.Context, request *catalog.LookupRequest
 	var version *catalog.Version
 	var code errcode.Code
 	var isDecided bool
-	// The fallback would cost voters with saturated cores more than a repetition does.
-	for lookup == nil || !isDecided && lookup.hasSaturatedVoters && c.gate.IsClosed() {
+	for lookup == nil || !isDecided && lookup.needsRepetition() {
 		if err := c.gate.WaitForQuorum(ctx); err != nil {
 			return nil, addContextError(ctx, err)
 		}
 		lookup = &leaderlessLookup{client: c, request: stamped}
 		version, code, isDecided = lookup.run(ctx)
+		if !isDecided && lookup.needsRepetition() {
+			lateContext, cancel := context.WithTimeout(ctx, leaderlessTimeout)
+			version, code, isDecided = lookup.waitForLateDecision(lateContext)
+			cancel()
+		}
 	}
 	if !isDecided {
 		// Overloaded voters refuse the fallback, but still answer the requests that they have. The first decision counts.

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/topology"
@@ -59,8 +58,8 @@ type leaderlessLookup struct {
 	isVersionLate, hasRepeatedVersionRequest bool
 	// hasOutdatedVoters means that an answer names a membership of which voters contains no quorum.
 	hasOutdatedVoters bool
-	// hasSaturatedVoters means that a voter has refused with backlog.ErrSaturated.
-	hasSaturatedVoters bool
+	// hasOverloadedVoters means that a voter has refused for overload.
+	hasOverloadedVoters bool
 	// namedVoters is the membership that the last answer named. It is unconfirmed, so it only orders the fallback's attempts.
 	namedVoters []topology.ServerID
 }
@@ -161,6 +160,11 @@ func (l *leaderlessLookup) run(ctx context.Context) (_ *catalog.Version, _ errco
 	return nil, errcode.Unavailable, false
 }
 
+// needsRepetition reports whether saturated cores explain a run without a decision. The fallback would cost them more than another run.
+func (l *leaderlessLookup) needsRepetition() bool {
+	return (l.hasOverloadedVoters || l.pendingCount > 0) && !l.hasOutdatedVoters && l.client.gate.IsClosed()
+}
+
 // waitForLateDecision continues a run that has ended without a decision, while calls are pending and ctx lasts.
 func (l *leaderlessLookup) waitForLateDecision(ctx context.Context) (_ *catalog.Version, _ errcode.Code, isDecided bool) {
 	l.observeVersion = nil // This is not the caller's goroutine.
@@ -214,7 +218,7 @@ func (l *leaderlessLookup) recordAnswer(call *transport.Call) bool {
 	}
 	l.client.gate.RecordResponse(call.Server, call.Response, call.Err)
 	if call.Err != nil {
-		l.hasSaturatedVoters = l.hasSaturatedVoters || backlog.IsRefusal(call.Err)
+		l.hasOverloadedVoters = l.hasOverloadedVoters || errcode.GetCode(call.Err) == errcode.Overloaded
 		return false
 	}
 	call.Response.Body.Release()

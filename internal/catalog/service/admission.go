@@ -59,7 +59,7 @@ type admission struct {
 func newAdmission() admission {
 	processorCount := runtime.GOMAXPROCS(0)
 	return admission{
-		cores: new(backlog.Meter),
+		cores: backlog.NewMeter(),
 		queryEntry: entryQueues{
 			labs:    fairqueue.NewBounded("the catalog", "queries", labQuerySlotCount, maxLabWaiterCount),
 			servers: fairqueue.NewBounded("the catalog", "queries of servers", serverQuerySlotCount, maxServerWaiterCount),

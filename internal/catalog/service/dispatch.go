@@ -31,22 +31,7 @@ func registerInQueue[Request, Value any](s *Service, entry entryQueues, endpoint
 		}
 		return value, err
 	}
-	s.registerMethod(endpoint.Method, nil, newReplyHandler(s, entry, endpoint, auditedHandler))
-}
-
-// registerMethod makes the read loop refuse a request while the cores are saturated, before it is decoded or gets a goroutine.
-// inline may be nil.
-func (s *Service) registerMethod(method transport.Method, inline, blocking transport.Handler) {
-	checkedInline := func(ctx context.Context, request *transport.Request) (transport.Response, error) {
-		if err := s.admission.cores.CheckRequest(request); err != nil {
-			return transport.Response{}, err
-		}
-		if inline == nil {
-			return transport.Response{}, transport.ErrWouldBlock
-		}
-		return inline(ctx, request)
-	}
-	s.options.Server.Register(method, transport.Handlers{Inline: checkedInline, Blocking: blocking})
+	s.options.Server.Register(endpoint.Method, s.admission.cores.Protect(nil, newReplyHandler(s, entry, endpoint, auditedHandler)))
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a
@@ -81,11 +66,7 @@ func newReplyHandler[Request, Value any](s *Service, entry entryQueues, endpoint
 		if person != "" {
 			ctx = catalog.WithPerson(ctx, person)
 		}
-		response, err := serve(catalog.WithCallID(ctx, id), request)
-		if err == nil && !request.Peer.IsServer() {
-			s.admission.cores.MarkResponse(&response)
-		}
-		return response, err
+		return serve(catalog.WithCallID(ctx, id), request)
 	}
 }
 

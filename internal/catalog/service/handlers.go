@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
-	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/identity"
@@ -20,7 +19,7 @@ func (s *Service) registerHandlers() {
 	registerHandler(s, catalog.ResultEndpoint, s.handleResult)
 	registerHandler(s, catalog.AwaitResultEndpoint, s.handleAwaitResult)
 	registerHandler(s, catalog.BucketHintEndpoint, s.handleBucketHint)
-	s.options.Server.HandleInline(backlog.PermitEndpoint.Method, s.admission.cores.HandlePermit)
+	s.admission.cores.Register(s.options.Server)
 	catalog.RecordCopyEndpoint.Handle(s.options.Server, s.handleRecordCopy)
 	registerHandler(s, catalog.PositionEndpoint, s.handlePosition)
 	registerInQueue(s, s.admission.queryEntry, catalog.LookupEndpoint, s.handleLookup)

@@ -78,7 +78,7 @@ func (s *Service) registerStampedLookup() {
 		}
 		return response, err
 	}
-	s.registerMethod(catalog.StampedLookupEndpoint.Method, inline, handler)
+	s.options.Server.Register(catalog.StampedLookupEndpoint.Method, s.admission.cores.Protect(inline, handler))
 }
 
 func (s *Service) handleStampedLookup(ctx context.Context, peer *identity.Peer,
