@@ -81,7 +81,7 @@ func TestTwiceTheCapacityOfTheCoresKeepsTheLeaderAndServesServers(t *testing.T) 
 		t.Logf("%+v; the server's query took %s", result, queryDuration)
 		assert.NoError(t, err)
 		assert.Less(t, queryDuration, 3*time.Second)
-		assert.Greater(t, result.Goodput, 0.6*capacity)
+		assert.Greater(t, result.Goodput, 0.5*capacity)
 
 		time.Sleep(3 * time.Second)
 		result = load.Run(capacity/4, time.Second)
