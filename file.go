@@ -25,6 +25,8 @@ type FileOptions struct {
 	// IsAppend puts the contents of Base before the data, and keeps its former names, its tags and its metadata, except for checksums and times.
 	// It needs the read grant.
 	IsAppend bool
+	// ReplacedTailBytes, with IsAppend, is the number of bytes at the end of Base that the data replaces.
+	ReplacedTailBytes int64
 	// GetFileTime is called at the commit. Before catalog format 6, its result is not stored.
 	GetFileTime func() time.Time
 }
@@ -46,7 +48,11 @@ func (c *Client) PutFile(ctx context.Context, bucket, key string, data io.Reader
 		}
 		maps.DeleteFunc(putOptions.Metadata, func(name, _ string) bool { return metadata.IsDerivedFromContents(name) })
 		putOptions.isAppend = true
-		data = io.MultiReader(previous, data)
+		keptBytes := previous.GetInfo().Size - options.ReplacedTailBytes
+		if options.ReplacedTailBytes < 0 || keptBytes < 0 {
+			return ObjectInfo{}, errcode.New(errcode.Invalid, "FileOptions.ReplacedTailBytes is %d; expected 0 to %d", options.ReplacedTailBytes, options.Base.Size)
+		}
+		data = io.MultiReader(io.LimitReader(previous, keptBytes), data)
 	}
 	putOptions.prepareCommit = func(ctx context.Context) (Conditions, Tags, error) {
 		return c.prepareFileCommit(ctx, bucket, key, options)

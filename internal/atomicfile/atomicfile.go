@@ -35,6 +35,14 @@ func WriteFrom(path string, mode fs.FileMode, write func(io.Writer) error) error
 	return syncDirectory(directory)
 }
 
+// Rename durably gives the file at path another name in the same directory.
+func Rename(path, newPath string) error {
+	if err := os.Rename(path, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(newPath))
+}
+
 func syncDirectory(path string) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows cannot flush a directory handle.

@@ -17,6 +17,8 @@ type Options struct {
 	// Prefix is empty or ends with a slash.
 	Prefix    string
 	Directory string
+	// JournalDirectory, unless empty, holds a record of each directory's rename until it has ended. The next mount completes it after a crash.
+	JournalDirectory string
 	// Logger receives the cause of each failure, because a program gets only an error number.
 	Logger *slog.Logger
 	// OnMounted is called once the directory is usable.

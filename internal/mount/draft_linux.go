@@ -40,6 +40,12 @@ type draft struct {
 	maxWrittenBytes     int64
 	changedAt, fileTime time.Time
 
+	// ranges and appenders, which is by outermost open, are valid while canSeparateJobs is true.
+	ranges    []appendedRange
+	appenders map[*writer]*appender
+	// publishedBytes counts the written bytes that are also the end of the base. The next publication replaces them.
+	publishedBytes int64
+
 	// authors are the opens that have changed the draft and are not closed.
 	authors []*writer
 	// hasCompleteOpen means that a job has written and closed the file. hasKilledOpen means that one was killed instead.
@@ -64,6 +70,7 @@ func (d *draft) mayBeClosed() bool {
 
 func (f *file) startDraft(started *draft) {
 	started.ended = make(chan struct{})
+	started.appenders = map[*writer]*appender{}
 	started.recordChange()
 	f.draft = started
 }
@@ -77,6 +84,8 @@ func (d *draft) recordChange() {
 func (f *file) getBaseSize() int64 {
 	if f.base == nil || f.draft != nil && !f.draft.isContinued {
 		return 0
+	} else if f.draft != nil {
+		return f.base.Size - f.draft.publishedBytes
 	}
 	return f.base.Size
 }
@@ -106,7 +115,7 @@ func (f *file) writeDraft(data []byte, offset int64) error {
 		if err := f.streamData(data); err != nil {
 			return err
 		}
-		d.writtenBytes = end
+		d.writtenBytes += int64(len(data))
 	}
 	d.recordChange()
 	return nil
@@ -217,6 +226,7 @@ func (f *file) preparePut() func(input io.Reader) (coset.ObjectInfo, error) {
 		options.Base = f.base
 		options.IfNoneMatch = f.base == nil
 		options.IsAppend = f.base != nil && d.isContinued
+		options.ReplacedTailBytes = d.publishedBytes
 	}
 	return func(input io.Reader) (coset.ObjectInfo, error) {
 		// A signal that ends the mount does not interrupt the commit of a file that is closed.
@@ -239,7 +249,7 @@ func (f *file) followKey() error {
 	case stored == nil, !f.draft.isAppendOnly && !isSameWrite(stored, f.base):
 		return errReplaced
 	}
-	f.base = stored
+	f.continueVersion(stored, isSameWrite(stored, f.base))
 	return nil
 }
 
@@ -273,23 +283,29 @@ func (f *file) publishDraft() error {
 		<-d.upload.done
 		info, err = d.upload.info, d.upload.err
 	} else {
-		isRepetition := false
-		err = f.system.repeatOnConflict(func() (err error) {
-			if isRepetition {
-				if err := f.followKey(); err != nil {
-					return err
-				}
-			}
-			isRepetition = true
-			info, err = f.preparePut()(bytes.NewReader(d.buffer))
-			return err
-		})
+		info, err = f.putBuffer(func() []byte { return d.buffer })
 	}
 	if err == nil {
 		f.base = &info
 	}
 	f.endDraft(err)
 	return err
+}
+
+// putBuffer stores the result of getData as the draft's bytes. After a conflict with another client, it calls getData again.
+func (f *file) putBuffer(getData func() []byte) (info coset.ObjectInfo, err error) {
+	isRepetition := false
+	err = f.system.repeatOnConflict(func() (err error) {
+		if isRepetition {
+			if err := f.followKey(); err != nil {
+				return err
+			}
+		}
+		isRepetition = true
+		info, err = f.preparePut()(bytes.NewReader(getData()))
+		return err
+	})
+	return info, err
 }
 
 // endDraft discards what is not published. Unless err is nil, every later call of the authors returns it.

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -83,8 +84,15 @@ func (s *fileSystem) unlockFile(f *file) {
 // lockWhenClosed acquires mutex. It first lets RELEASE end a draft that may be closed, because the kernel sends that after the close has returned.
 func (f *file) lockWhenClosed() {
 	f.mutex.Lock()
-	if f.draft != nil && f.draft.mayBeClosed() {
-		f.waitForDraft(releaseTimeout)
+	d := f.draft
+	if d == nil || !d.mayBeClosed() || !slices.ContainsFunc(d.authors, func(author *writer) bool { return !author.isReleaseOverdue }) {
+		return
+	}
+	awaited := slices.Clone(d.authors)
+	f.waitForDraft(releaseTimeout)
+	// A job that keeps its log open for days must not delay each append of the others.
+	for _, author := range awaited {
+		author.isReleaseOverdue = d.canSeparateJobs()
 	}
 }
 

@@ -47,6 +47,7 @@ func testKilledJobStoresNothing(f fixture) {
 		"nested":     `bash -c '{ /bin/echo one >>/dev/stdout; kill -KILL $$; } >nested' || true`,
 		"failing":    `{ echo one; bash -c 'sh -c "echo two; kill -TERM \$\$"; exit 1' || true; } >failing`,
 		"header":     `{ echo one; sh -c 'kill -KILL $$' || true; } >header`,
+		"foreground": `env --default-signal=INT bash -c '{ echo one; sh -c "echo two; kill -TERM \$\$"; } >foreground' || true`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
@@ -88,7 +89,8 @@ func testSuccessfulJobKeepsFile(f fixture) {
 	for name, script := range map[string]string{
 		"idle":       `{ /bin/echo one; /bin/echo two; (read -r <"$gate") & } >idle; kill -KILL $!; wait`,
 		"fork":       `{ echo one; (echo two; kill -KILL $BASHPID) || true; } >fork`,
-		"terminated": `{ echo one; sh -c 'echo two; kill -TERM $$' || true; } >terminated`,
+		"terminated": `{ echo one; sh -c 'echo two; echo >"$gate"; exec sleep 600' & read -r <"$gate"; kill $!; wait; } >terminated`,
+		"stopped":    `env --default-signal=INT perl -e 'open(my $log, ">", "stopped"); syswrite($log, "one\n"); fork or do { open(STDOUT, ">&", $log); exec("sh", "-c", q(echo two; kill -TERM $$)) }; wait; close($log) or die'`,
 		"continued":  `{ sh -c 'echo one; kill -KILL $$' || true; echo two; } >continued`,
 		"exit":       `bash -c 'exec >exit; echo one; sh -c "echo two; kill -KILL \$\$"; exit 0'`,
 		"log":        `perl -e 'fork or do { open(my $log, ">>", "log"); syswrite($log, "one\ntwo\n"); kill("TERM", $$); sleep }; wait'`,
@@ -168,7 +170,7 @@ func testAppendDoesNotWaitForAnotherJob(f fixture) {
 	running := f.openFile("a", os.O_RDWR|os.O_APPEND)
 	f.writeText(running, "one\n")
 	f.runScript("echo two >>a")
-	require.Equal(f, "one\ntwo\n", f.getStoredText("a"))
+	require.Equal(f, "two\n", f.getStoredText("a"))
 	f.writeText(running, "three\n")
 	require.NoError(f, running.Close())
 	require.Equal(f, "one\ntwo\nthree\n", f.getStoredText("a"))
@@ -183,23 +185,28 @@ func testCloseOfIdleOpenReportsFailure(f fixture) {
 	require.ErrorIs(f, errors.Join(author.Close(), idle.Close()), syscall.ESTALE)
 }
 
+const stoppedWorkerScript = `perl -e 'fork or do { open(my $output, ">", "worker"); syswrite($output, "complete"); kill("TERM", $$); sleep }; wait'`
+
+func testStoppedWorkerFailsLaterOpens(f fixture) {
+	f.expectLoss()
+	f.putText("worker", "old")
+	f.runScript(stoppedWorkerScript)
+	_, err := os.Open(f.getPath("worker"))
+	require.ErrorIs(f, err, syscall.EIO)
+	require.Equal(f, "old", f.getStoredText("worker"))
+}
+
 // journal/decisions/mount.md shows that the mount cannot tell these from the opposite cases.
 func TestKnownBugMountMisjudgesStoppedProcess(t *testing.T) {
 	f := startMount(t, startCluster(t))
+	f.expectLoss()
 	f.putText("worker", "old")
 	f.putText("command", "old")
-	f.runScript(`perl -e 'fork or do { open(my $output, ">", "worker"); syswrite($output, "complete"); kill("TERM", $$); sleep }; wait'`)
-	f.runScript(`bash -c '{ echo header; sh -c "echo fragment; kill -TERM \$\$"; } >command' || true`)
+	f.runScript(stoppedWorkerScript)
+	// A script that ignores SIGINT passes that on, so its commands look like those that it starts with &.
+	f.runScript(`trap "" INT; bash -c '{ echo header; sh -c "echo fragment; kill -TERM \$\$"; } >command' || true`)
 	for name, expected := range map[string]string{"worker": "complete", "command": "old"} {
 		stored := f.getStoredText(name)
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, stored) })
 	}
-}
-
-func TestKnownBugAppendStoresFragmentOfAnotherJob(t *testing.T) {
-	f := startMount(t, startCluster(t))
-	f.putText("a", "")
-	f.runJob(`bash -c 'exec >>a; echo fragment; echo >"$gate"; exec sleep 600' & read -r <"$gate"; echo line >>a; kill -KILL $!; wait`)
-	stored := f.runScript("cat a")
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, "line\n", stored) })
 }

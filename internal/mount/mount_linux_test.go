@@ -29,6 +29,8 @@ type fixture struct {
 	other     *coset.Client
 	bucket    string
 	directory string
+	// journalDirectory is shared by the mounts of a test.
+	journalDirectory string
 	// isLossExpected means that the mount must end with an error.
 	isLossExpected *bool
 }
@@ -42,7 +44,7 @@ func openClient(t *testing.T, lab *clustertest.Lab) *coset.Client {
 
 // startMount mounts the prefix with the test's name until the test ends.
 func startMount(t *testing.T, cluster *clustertest.Cluster) fixture {
-	return fixture{T: t, cluster: cluster, other: openClient(t, cluster.Administrator)}.addMount(cluster.Administrator, bucket)
+	return fixture{T: t, cluster: cluster, journalDirectory: t.TempDir(), other: openClient(t, cluster.Administrator)}.addMount(cluster.Administrator, bucket)
 }
 
 // addMount mounts the same prefix of the bucket name on another directory.
@@ -50,7 +52,7 @@ func (f fixture) addMount(lab *clustertest.Lab, name string) fixture {
 	f.bucket, f.directory, f.isLossExpected = name, f.TempDir(), new(bool)
 	mounted, result := make(chan struct{}), make(chan error, 1)
 	options := Options{
-		Client: openClient(f.T, lab), Bucket: name, Prefix: f.getKey(""), Directory: f.directory,
+		Client: openClient(f.T, lab), Bucket: name, Prefix: f.getKey(""), Directory: f.directory, JournalDirectory: f.journalDirectory,
 		Logger: slog.New(slog.DiscardHandler), OnMounted: func() { close(mounted) },
 	}
 	go func() { result <- Serve(f.Context(), options) }()
@@ -147,6 +149,10 @@ func TestMount(t *testing.T) {
 		"successful job keeps its file":       testSuccessfulJobKeepsFile,
 		"unseen failure fails later opens":    testUnseenFailureFailsLaterOpens,
 		"append waits for no other job":       testAppendDoesNotWaitForAnotherJob,
+		"append omits a killed job":           testAppendOmitsKilledJob,
+		"appends keep their order":            testAppendsKeepTheirOrder,
+		"stopped worker fails later opens":    testStoppedWorkerFailsLaterOpens,
+		"next mount completes a rename":       testNextMountCompletesRename,
 		"idle open reports the failure":       testCloseOfIdleOpenReportsFailure,
 		"rename beside new entries":           testRenameBesideNewEntries,
 		"renamed log stays an append":         testRenamedLogStaysAppend,

@@ -16,10 +16,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // requestConcurrency is the number of keys that one request moves or lists at a time.
 const requestConcurrency = 16
+
+// maxUndoDelay bounds the backoff between the attempts to undo a failed rename.
+const maxUndoDelay = 2 * time.Second
 
 // errDirectory tells Rename to start again, as the rename of a directory.
 var errDirectory = errors.New("the source is a directory")
@@ -153,8 +157,9 @@ func (f *file) moveVersion(key string, isExclusive bool) error {
 			return errExists
 		}
 	}
-	if err == nil && f.base != nil && (f.base.IsSameWrite(source.GetInfo()) || f.draft != nil && f.draft.isAppendOnly) {
-		f.base = &info
+	isBase := f.base != nil && f.base.IsSameWrite(source.GetInfo())
+	if err == nil && (isBase || f.base != nil && f.draft != nil && f.draft.isAppendOnly) {
+		f.continueVersion(&info, isBase)
 	}
 	return err
 }
@@ -226,8 +231,14 @@ type directoryMove struct {
 	source, destination string
 	// names has the keys to move, without source.
 	names []string
+	// storedFiles has, by name, the keys that the listing has shown.
+	storedFiles map[string]fileIdentity
 	// times has an entry for each directory that is moved, without source.
 	times map[string]*timeEstimate
+}
+
+func (s *fileSystem) newDirectoryMove(source, destination string) *directoryMove {
+	return &directoryMove{system: s, source: source, destination: destination, times: map[string]*timeEstimate{}, storedFiles: map[string]fileIdentity{}}
 }
 
 func (s *fileSystem) moveDirectory(source, destination string) error {
@@ -250,7 +261,7 @@ func (s *fileSystem) moveDirectory(source, destination string) error {
 	if err != nil {
 		return err
 	}
-	move := &directoryMove{system: s, source: source, destination: destination, times: map[string]*timeEstimate{}}
+	move := s.newDirectoryMove(source, destination)
 	if err := move.listNames(); err != nil {
 		return err
 	}
@@ -259,15 +270,57 @@ func (s *fileSystem) moveDirectory(source, destination string) error {
 			return err
 		}
 	}
+	journal := move.writeJournal()
 	if movedNames, err := s.moveKeys(move.names, source, destination); err != nil {
-		if _, undoErr := s.moveKeys(movedNames, destination, source); undoErr != nil {
-			return fmt.Errorf("%w; some keys remain under %q, because moving them back failed: %s", err, destination, undoErr.Error())
-		}
-		return err
+		return move.undoMoves(movedNames, journal, err)
 	}
+	journal.remove()
 	move.renameInodes()
 	move.restoreTimes()
 	return nil
+}
+
+// undoMoves follows cause, the failure of the rename. If the cluster refuses the undo too, it continues in the background.
+func (m *directoryMove) undoMoves(names []string, journal *renameJournal, cause error) error {
+	s := m.system
+	moveBack := func() error {
+		if _, err := s.moveKeys(names, m.destination, m.source); !errors.Is(err, coset.ErrNotFound) {
+			return err
+		}
+		return nil
+	}
+	err := moveBack()
+	if err == nil {
+		journal.remove()
+		return cause
+	}
+	s.countSplit(+1)
+	go func(err error) {
+		var backoff wait.Backoff
+		for isTemporary(err) && wait.Sleep(s.ctx, backoff.GetNextDelay(maxUndoDelay)) == nil {
+			s.directoryRenameMutex.Lock()
+			err = moveBack()
+			s.directoryRenameMutex.Unlock()
+		}
+		if err != nil {
+			journal.unlock()
+			return
+		}
+		journal.remove()
+		s.countSplit(-1)
+	}(err)
+	return fmt.Errorf("%w; some keys are still under %q, because moving them back failed: %s", cause, m.destination, err.Error())
+}
+
+func (s *fileSystem) countSplit(change int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.splitCount += change
+}
+
+// isTemporary reports whether err results from an outage or an overload.
+func isTemporary(err error) bool {
+	return errors.Is(err, coset.ErrUnavailable) || errors.Is(err, coset.ErrOverloaded) || errors.Is(err, coset.ErrOutcomeUnknown)
 }
 
 // listNames refuses what the move of any key is known to refuse.
@@ -290,6 +343,7 @@ func (m *directoryMove) listNames() error {
 		}
 		name := object.Key[len(m.source):]
 		m.names = append(m.names, name)
+		m.storedFiles[name] = identifyFile(object)
 		for prefix := range listAncestors(name) {
 			m.times[prefix] = cmp.Or(m.times[prefix], &timeEstimate{})
 			m.times[prefix].addObject(m.source+prefix, object)
@@ -306,7 +360,7 @@ func (m *directoryMove) listNames() error {
 	return nil
 }
 
-// moveKeys replaces no key, and skips one that has been deleted since the listing.
+// moveKeys replaces no key, and skips one that has been deleted since the listing. movedNames includes those with an unknown outcome.
 func (s *fileSystem) moveKeys(names []string, source, destination string) (movedNames []string, err error) {
 	var mutex sync.Mutex
 	moves, ctx := errgroup.WithContext(s.ctx)
@@ -319,13 +373,13 @@ func (s *fileSystem) moveKeys(names []string, source, destination string) (moved
 			}
 			if errors.Is(err, coset.ErrNotFound) {
 				return nil
-			} else if err != nil {
+			} else if err != nil && !errors.Is(err, coset.ErrOutcomeUnknown) {
 				return err
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			movedNames = append(movedNames, name)
-			return nil
+			return err
 		})
 	}
 	if err = moves.Wait(); err == nil && len(movedNames) == 0 && len(names) > 0 {

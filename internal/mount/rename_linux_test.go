@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"syscall"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/clustertest"
 )
 
 // renamedKeyCount needs several rounds of concurrent moves.
@@ -122,4 +125,66 @@ func testStopWaitsForRename(f fixture) {
 	require.NoError(f, <-result)
 	require.NoError(f, calls.Wait())
 	require.Zero(f, f.countKeys("old/"))
+}
+
+// interruptRename leaves what a crash does after the moves of movedNames. The journal stays locked until the caller unlocks it.
+func (f fixture) interruptRename(source, destination string, movedNames ...string) *renameJournal {
+	system, err := newFileSystem(f.Context(), Options{
+		Client: f.other, Bucket: f.bucket, Prefix: f.getKey(""), JournalDirectory: f.journalDirectory, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(f, err)
+	move := system.newDirectoryMove(f.getKey(source), f.getKey(destination))
+	require.NoError(f, move.listNames())
+	journal := move.writeJournal()
+	_, err = system.moveKeys(movedNames, move.source, move.destination)
+	require.NoError(f, err)
+	return journal
+}
+
+func (f fixture) listJournals() []string {
+	paths, err := filepath.Glob(filepath.Join(f.journalDirectory, "*", "*"))
+	require.NoError(f, err)
+	return paths
+}
+
+func testNextMountCompletesRename(f fixture) {
+	f.runScript("mkdir -p old/empty idle; touch idle/a idle/b; for name in moved remaining replaced taken; do echo $name >old/$name; done")
+	begun := f.interruptRename("old/", "new/", "moved")
+	notBegun := f.interruptRename("idle/", "unused/")
+	f.addSecondMount()
+	require.Equal(f, 1, f.countKeys("new/"), "a running rename is left to its mount")
+	begun.unlock()
+	notBegun.unlock()
+	f.putText("old/replaced", "later")
+	f.putText("old/added", "later")
+	f.putText("new/taken", "later")
+	expected := "idle idle/a idle/b new new/empty new/moved new/remaining new/taken old old/added old/replaced old/taken\n"
+	require.Equal(f, expected, f.addSecondMount().runScript("find * | LC_ALL=C sort | xargs"))
+	require.Equal(f, "later", f.getStoredText("new/taken"))
+	f.runScript("mv idle renamed")
+	require.Empty(f, f.listJournals())
+}
+
+func TestFailedRenameIsUndoneAfterTheOutage(t *testing.T) {
+	cluster := startCluster(t)
+	f := startMount(t, cluster)
+	f.putNumberedKeys("old/%d")
+	client, err := coset.Open(t.Context(), cluster.Administrator.ConfigPath, coset.Options{DialContext: cluster.Administrator.DialContext, Timeout: time.Second})
+	require.NoError(t, err)
+	defer client.Close()
+	journal := f.interruptRename("old/", "new/", "0", "1")
+	var system *fileSystem
+	cluster.WaitUntil(time.Minute, "the client with the short timeout has started", func() bool {
+		system, err = newFileSystem(t.Context(), Options{Client: client, Bucket: f.bucket, Logger: slog.New(slog.DiscardHandler)})
+		return err == nil
+	})
+	cluster.Kill(clustertest.AllServers)
+	err = system.newDirectoryMove(f.getKey("old/"), f.getKey("new/")).undoMoves([]string{"0", "1", "2"}, journal, coset.ErrUnavailable)
+	require.ErrorContains(t, err, "moving them back failed")
+	require.ErrorContains(t, system.endDrafts(true), "under both names")
+	cluster.Start(clustertest.AllServers)
+	cluster.WaitUntil(5*time.Minute, "the rename is undone", func() bool { return system.endDrafts(true) == nil })
+	require.Equal(t, renamedKeyCount, f.countKeys("old/"))
+	require.Zero(t, f.countKeys("new/"))
+	require.Empty(t, f.listJournals())
 }

@@ -69,6 +69,8 @@ type fileSystem struct {
 	// renamed, unless nil, is closed when the rename of the directory renameSource to renameDestination has ended.
 	renamed                         chan struct{}
 	renameSource, renameDestination string
+	// splitCount counts the failed renames whose keys are not all moved back yet.
+	splitCount int
 	// outdatedVersions, lossCount and lastLostKey are what recordLoss has recorded.
 	outdatedVersions map[string]coset.ObjectInfo
 	lossCount        int
@@ -93,6 +95,9 @@ func newFileSystem(ctx context.Context, options Options) (*fileSystem, error) {
 	}
 	// The first inode gets the node ID of the root.
 	s.addDirectory(options.Prefix)
+	if err := s.completeInterruptedRenames(); err != nil {
+		return nil, err
+	}
 	return s, s.readChanges()
 }
 
@@ -185,6 +190,9 @@ func (s *fileSystem) endDrafts(isUnused bool) error {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.splitCount > 0 {
+		return fmt.Errorf("%d renamed directories have keys under both names; mount again on this machine to complete their renames", s.splitCount)
+	}
 	if s.lossCount > 0 {
 		return fmt.Errorf("%d written files were not stored, the last with the key %q; their programs may have reported no error", s.lossCount, s.lastLostKey)
 	}

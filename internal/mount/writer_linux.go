@@ -25,6 +25,8 @@ type writer struct {
 	job   *holders.Job
 	// isNested means that the opener had the file open for writing already, as for /dev/stdout. Both opens belong to one job.
 	isNested bool
+	// outermost is the open in which this one is nested, or else itself.
+	outermost *writer
 	// closeCount counts the closes that have arrived and have not got the mutex.
 	closeCount atomic.Int32
 
@@ -32,6 +34,8 @@ type writer struct {
 	hasWritten bool
 	// mayBeClosed means that a close has followed the last write, and was not found to leave a descriptor of this open.
 	mayBeClosed bool
+	// isReleaseOverdue means that a wait for the RELEASE of that close has timed out.
+	isReleaseOverdue bool
 	// err is the first failure. Every later write, fsync and close returns it.
 	err error
 }
@@ -117,6 +121,7 @@ func (f *file) addWriter(node *inode, threadID, flags uint32) (*writer, error) {
 	}
 	w := &writer{inode: node, flags: flags, job: holders.NewJob(holders.Identity{Device: f.system.device.Load(), InodeNumber: f.number}, threadID)}
 	w.isNested = len(f.writers) > 0 && w.job.IsOpenerHolding()
+	w.outermost = f.findOutermostOpen(w)
 	if f.draft == nil && (isTruncation || f.base == nil) {
 		// Without O_TRUNC, the caller does not intend to replace what another client stores meanwhile.
 		isExclusive := flags&syscall.O_EXCL != 0
@@ -201,7 +206,11 @@ func (w *writer) writeAt(data []byte, offset int64, threadID, flags uint32) erro
 	err := w.changeDraft(threadID, func() error {
 		if isAppend {
 			// The kernel's offset is the size that it has last seen.
-			return f.writeDraft(data, f.getSize())
+			if err := f.writeDraft(data, f.getSize()); err != nil {
+				return err
+			}
+			f.draft.recordAppend(w, int64(len(data)))
+			return nil
 		}
 		f.draft.isAppendOnly = false
 		return f.writeDraft(data, offset)
@@ -290,6 +299,7 @@ func (w *writer) flush(threadID uint32) error {
 	isOpener := w.job.RecordClose(threadID)
 	// With several opens, a descriptor that was found may belong to another one.
 	w.mayBeClosed = result == holders.Undecided || len(f.writers) > 1
+	w.isReleaseOverdue = false
 	if result == holders.NoHolder || w.job.IsOpenerKilled() {
 		w.closeOtherOpens()
 		return w.leaveDraft()
@@ -328,8 +338,8 @@ func (w *writer) findHolders() holders.Result {
 	return result
 }
 
-// leaveDraft follows the last close of an open. The last author to leave publishes the draft, unless a killed job has
-// overwritten the file, or was the only one to append to it.
+// leaveDraft follows the last close of an open. Unless the jobs append independently, the last author to leave publishes the draft.
+// It does not if a killed job has overwritten the file, or was the only one to write.
 func (w *writer) leaveDraft() error {
 	f := w.getFile()
 	d := f.draft
@@ -339,18 +349,25 @@ func (w *writer) leaveDraft() error {
 	d.authors = slices.DeleteFunc(d.authors, func(author *writer) bool { return author == w })
 	if w.job.IsKilled() {
 		w.err = errKilled
-		d.hasKilledOpen = true
 	}
 	isComplete := w.hasWritten && w.err == nil && !w.isNested
-	d.hasCompleteOpen = d.hasCompleteOpen || isComplete
+	// The program of a stopped worker runs on, and must not take the previous version for the worker's result.
+	isWorkerLoss := w.hasWritten && w.job.IsStoppedWorker()
 	w.hasWritten = false
+	if d.canSeparateJobs() && !f.isUnlinked {
+		w.leaveAppend(isComplete)
+		f.showChanges()
+		return w.err
+	}
+	d.hasKilledOpen = d.hasKilledOpen || w.job.IsKilled()
+	d.hasCompleteOpen = d.hasCompleteOpen || isComplete
 	// An append does not wait for the other jobs that append to the file, which may run for days.
 	isIndependent := isComplete && d.isAppendOnly && d.isContinued && !f.system.isWriteOnce && !f.isUnlinked &&
 		!slices.ContainsFunc(d.authors, func(author *writer) bool { return author.isNested })
 	switch {
 	case len(d.authors) > 0 && !isIndependent:
 	case d.hasKilledOpen && (!d.hasCompleteOpen || !d.isContinued):
-		if d.hasCompleteOpen && !f.isUnlinked {
+		if (d.hasCompleteOpen || isWorkerLoss) && !f.isUnlinked {
 			f.recordLoss(errKilled)
 		}
 		w.err = errKilled
@@ -358,18 +375,24 @@ func (w *writer) leaveDraft() error {
 	case f.isUnlinked:
 		f.endDraft(nil)
 	default:
-		// The loss is recorded under the mutex, so before any open of the file proceeds.
-		if err := f.publishDraft(); err != nil {
-			// The program may check only the close of its other open.
-			for _, other := range f.writers {
-				if other == w || other.isNested || w.isNested {
-					other.err = errors.Join(other.err, err)
-				}
-			}
-			f.recordLoss(err)
-		}
+		w.reportPublication(f.publishDraft())
 	}
 	return w.err
+}
+
+// reportPublication takes the result of the publication at the last close of w. It records a loss under the mutex, so before any open of the file proceeds.
+func (w *writer) reportPublication(err error) {
+	if err == nil {
+		return
+	}
+	f := w.getFile()
+	// The program may check only the close of its other open.
+	for _, other := range f.writers {
+		if other == w || other.isNested || w.isNested {
+			other.err = errors.Join(other.err, err)
+		}
+	}
+	f.recordLoss(err)
 }
 
 // release publishes the draft if no close was found to be the last. No program gets the result.

@@ -53,9 +53,9 @@ So it is if another open of the file has the same flags, because `/proc` does no
 |---|---|---|
 | A shell ignores the error of its `close`, or a program exits without one | The error has no other way to the program. The cause can arise after the last write. | Point 3: early checks, failing opens, the mount's exit code |
 | The descriptor is in transit in a Unix socket, or only mapped | It is in no table, and FLUSH equals that of a last close. | That close publishes. Later writes continue the file. The same holds for an older process of another process group that has received it and not written yet: reading all tables of a machine at each close is too slow. |
-| A forked worker opens a file without `O_APPEND`, and its parent stops it | A pool that has finished and one that is abandoned send the same signal. | Discarded, because the file may be incomplete |
+| A forked worker opens a file without `O_APPEND`, and its parent stops it | A pool that has finished and one that is abandoned send the same signal. | Discarded, because the file may be incomplete, and reported as under point 3. Waiting for the parent's exit code would keep the file busy under a supervisor that never exits, and then publish the fragment of a task that it had stopped |
 | A program closes the file while it handles a signal, as `dd` and Python's `with` do at SIGINT; or the killed command feeds a pipe, as in `tool \| gzip > file` | The close is that of a program that has finished. | Published |
-| Two jobs append on one mount, one closes, and the other is killed later | At that close, the other's bytes precede and its end is unknown. Omitting them reorders the lines of two jobs that succeed. Waiting breaks point 1, and a write cannot wait, because it holds the inode's lock, which the other's close needs. Refusing, as 0.5.0 did, loses the lines of jobs that share a log and ignore the error. | The close publishes both |
+| Two jobs append on one mount, one is killed, and the other has called `fsync`, or they have written over 8 MiB | `fsync` promises the whole file. An upload cannot take bytes back, and refusing the second job, as 0.5.0 did, loses the lines of jobs that ignore the error. A spool on a local disk would lift the limit of size. | Both are published. [Otherwise](#writes) the jobs are separate |
 | A key was deleted before a mount first examines its directory | The catalog keeps no time for a directory, and no name of a deleted key beyond the change log. Refusing would fail every `stat`. | The time omits that deletion |
 | Two machines create a file with `O_EXCL` | The open would have to publish an empty version, against point 1. | Both opens succeed, and the second close fails. `mkdir` is a lock. |
 | The holders are hidden | The two runs above | RELEASE publishes, just after `close` has returned. A kill outside the PID namespace is not seen. |
@@ -71,8 +71,11 @@ A process counts as killed if a signal other than SIGPIPE ends it, or if it exit
 |---|---|
 | The opener | Discarded, except for a worker's log: a fork without `execve` that appends through its own descriptor, and gets SIGTERM while its parent runs |
 | A fork without `execve`, while the opener has the file or by SIGTERM | No effect |
-| A command that gets SIGTERM, or one in the background that has not written, after another process has written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
+| After another process has written: a command that gets SIGTERM, unless a shell that is the opener waits for it; or one in the background that has not written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
 | Another command | Discarded, and the opener's `close` fails, unless another process writes afterwards or one of its ancestors exits with 0 while it has the file |
+
+A shell cannot have stopped the command for which it waits. The mount recognizes that by the file being the opener's standard output, and by a child in the foreground that does not ignore SIGINT.
+A script that ignores SIGINT itself, as after `script &`, hides the difference, and its file is published.
 
 Release 0.5.0 discarded the file for any killed writer, and so lost the log of every Python `Pool`.
 
@@ -82,7 +85,9 @@ All opens of a key for writing share one inode and one **draft**, the unpublishe
 limit. Until then it can be written at any offset, renamed and deleted, and an append that meets another client's is repeated. A larger one streams into one `Put`, in sequence.
 A spool on a local disk would lift that limit, but needs room for every output on each compute node, and moves the whole transfer into `close`.
 
-With several opens, the last one to close publishes. An append does not wait for an unrelated job's, and so publishes what that has written too.
+With several opens, the last one to close publishes. An append does not wait for an unrelated job's. The draft records which job has appended each range. A close publishes only the ranges of finished jobs,
+and a kill removes the job's ranges. Published ranges stay in the draft, so that the last close replaces the end of the file by all of them in the order of their writes. Appending the later job's bytes instead would put
+a header after the lines that followed it. The cost is that an intermediate version is no prefix of the final one, and that the file stays busy on that mount while a job has unpublished bytes.
 If a killed job has truncated the file, the draft is discarded; another job's writes to it then count as lost.
 A file with a draft cannot be opened for reading, because the previous version would be outdated for its writer, and the draft is no version.
 
@@ -113,6 +118,9 @@ A directory exists while it has a key. `mkdir` stores an empty object under `nam
 Its time is that of the latest change below it: from a listing at first, and then from the bucket's change log. A deletion before that listing leaves no trace.
 Above 1,000 keys, the listing takes only the first keys of each subdirectory, so the time is at least that of a disk. Setting the time stores it in the marker, and overrules earlier commits, and those in subdirectories whose time is set too.
 A listing that has to omit a key ends with an error. A rename moves each key with the library's move, and is not atomic; EXDEV made `mv` delete what it had not copied.
+
+It cannot be atomic, because each head is sealed for its key. So the mount first writes the names, sizes and file times to a locked journal on its machine, and the next mount moves the unchanged files that remain, before it serves.
+An undo that meets an outage continues in the background. A record in the bucket would let any machine complete the rename, but a lab with only the write grant could then make another lab's mount move files to a prefix that it may read.
 
 ## Measured
 
@@ -203,7 +211,7 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 - Modes are ignored, and sealed times are not shown. No checksum is sealed for `coset sync`.
 - An append copies the whole file, so a log that is closed after each line costs quadratic time. Shared segments could avoid that.
 - A file that is being written gives EBUSY on the same mount, not its previous version.
-- The rename of a directory is not atomic. Writes below it and SIGTERM wait for it. A failure moves the keys back, but a crash or a second failure leaves them under two names.
+- The rename of a directory is not atomic. Writes below it and SIGTERM wait for it. Other clients see both names meanwhile, and after a crash until that user mounts again on that machine.
 - An append above 8 MiB fails if another client's comes first, and a file of that size cannot be renamed while it is written. A new log cannot be renamed onto an existing key before it is stored.
 - `fcntl` locks apply to one inode, so not between a reader and a writer.
 - A mount by a user other than root is untried, and macOS is absent.

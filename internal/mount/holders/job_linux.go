@@ -29,8 +29,13 @@ type Job struct {
 	killedWriter *process
 	// stoppedCommand, unless nil, was killed in a way that counts only if one of its ancestors fails too. No write has followed.
 	stoppedCommand *process
-	// logParentID is the opener's parent if the opener appends through a descriptor of its own, not a shell's redirection. Otherwise it is 0.
-	logParentID int
+	// workerParentID is the opener's parent if the opener writes through a descriptor of its own, not a shell's redirection. Otherwise it is 0.
+	workerParentID int
+	// isAppend means that this descriptor has O_APPEND.
+	isAppend        bool
+	isStoppedWorker bool
+	// openerName is the opener's program at the open.
+	openerName string
 }
 
 type process struct {
@@ -55,6 +60,7 @@ func NewJob(file Identity, openerThreadID uint32) *Job {
 	job.processes[job.opener.id] = job.opener
 	job.threads[openerThreadID] = job.opener
 	job.isHidden = job.opener.id == 0
+	job.openerName = readName(job.opener.id)
 	job.groupID, _ = unix.Getpgid(job.opener.id)
 	job.sessionID, _ = unix.Getsid(job.opener.id)
 	return job
@@ -80,9 +86,9 @@ func (j *Job) RecordWrite(threadID uint32) {
 		j.writerCount++
 	}
 	if isFirstWrite && writer == j.opener {
-		const logFlags = syscall.O_APPEND | syscall.O_CLOEXEC
-		if flags, _ := listDescriptorFlags(writer.id, j.file); len(flags) == 1 && flags[0]&logFlags == logFlags {
-			j.logParentID = readStatus(writer.id, "PPid")
+		if flags, _ := listDescriptorFlags(writer.id, j.file); len(flags) == 1 && flags[0]&syscall.O_CLOEXEC != 0 {
+			j.workerParentID = readStatus(writer.id, "PPid")
+			j.isAppend = flags[0]&syscall.O_APPEND != 0
 		}
 	}
 	j.stoppedCommand = nil
@@ -167,10 +173,11 @@ func (j *Job) checkExit(tracked *process) {
 			j.killedWriter = tracked
 		}
 	case tracked == j.opener:
-		isLogOfWorker := ending.isFork && isStopped && j.logParentID != 0 && isRunning(j.logParentID)
-		j.isOpenerKilled = !isLogOfWorker
+		isWorker := ending.isFork && isStopped && j.workerParentID != 0 && isRunning(j.workerParentID)
+		j.isOpenerKilled = !isWorker || !j.isAppend
+		j.isStoppedWorker = isWorker && !j.isAppend
 	case ending.isFork && (isStopped || !j.opener.hasClosed):
-	case hasOtherWriter && (isStopped || tracked.writerCount == 0 && j.isInBackground(tracked)):
+	case hasOtherWriter && (isStopped && !j.isForegroundCommand(tracked) || tracked.writerCount == 0 && j.isInBackground(tracked)):
 		j.stoppedCommand = tracked
 	default:
 		j.killedWriter = tracked
@@ -186,6 +193,26 @@ func (j *Job) isInBackground(tracked *process) bool {
 	return j.opener.hasClosed || ignoresInterrupt(tracked.id) && !ignoresInterrupt(j.opener.id)
 }
 
+// isForegroundCommand reports whether the opener has redirected its own output to the file, and waits for tracked, as a shell does in
+// { header; tool; } > file. It then cannot have stopped tracked itself.
+func (j *Job) isForegroundCommand(tracked *process) bool {
+	if tracked.parent != j.opener || j.opener.hasClosed || ignoresInterrupt(tracked.id) || readName(j.opener.id) != j.openerName {
+		return false
+	}
+	groupID, _ := unix.Getpgid(tracked.id)
+	return hasStandardOutput(j.opener.id, j.file) && (groupID == j.groupID || ownsTerminal(tracked.id))
+}
+
+// IsStartedBy reports, before the open returns, whether the opener is that of other, or one of its descendants.
+func (j *Job) IsStartedBy(other *Job) bool {
+	for id := j.opener.id; id != 0; id = readStatus(id, "PPid") {
+		if id == other.opener.id {
+			return true
+		}
+	}
+	return false
+}
+
 // isAncestorOf is false for nil.
 func (p *process) isAncestorOf(descendant *process) bool {
 	for ; descendant != nil; descendant = descendant.parent {
@@ -198,6 +225,9 @@ func (p *process) isAncestorOf(descendant *process) bool {
 
 // IsOpenerKilled reports whether the job is killed, whatever its other processes do.
 func (j *Job) IsOpenerKilled() bool { return j.isOpenerKilled }
+
+// IsStoppedWorker reports whether the opener is a fork that SIGTERM has ended while its parent runs on. Its file may be complete or not.
+func (j *Job) IsStoppedWorker() bool { return j.isStoppedWorker }
 
 // IsKilled reports whether the job counts as killed if its file is closed now.
 func (j *Job) IsKilled() bool { return j.isOpenerKilled || j.killedWriter != nil }

@@ -10,4 +10,4 @@
 
 **Cost.** Those writes, and the mount's exit, are delayed until the rename ends.
 
-**What remains.** A crash, or a failure of both the moves and their undo, leaves the keys under two names. A repeated rename fails with ENOTEMPTY; `coset mv -r` completes it.
+**What remains.** A crash, or a failure of both the moves and their undo, left the keys under two names, until a [later fix](mount-crash-splits-renamed-directory.md).
