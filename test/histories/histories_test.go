@@ -57,22 +57,27 @@ func TestHistoriesUnderFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			options := clustertest.Options{
-				Network: memnet.Options{Seed: seed, LocalDelay: time.Millisecond, ZoneDelay: zoneDelay, Jitter: 4 * time.Millisecond},
-				Timing:  topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second}, RestartDelay: time.Second,
-			}
-			if seed%defaultCodeInterval != 0 {
-				options.ConfigureCluster = repairtest.SelectSmallCode
-			}
 			var recorded *record
-			clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) { recorded = recordRun(t, cluster, seed) })
+			clustertest.Run(t, makeClusterOptions(seed), func(t *testing.T, cluster *clustertest.Cluster) { recorded = recordRun(t, cluster, seed, 2, nil) })
 			// The check's timeout needs real time.
-			checkRecord(t, recorded)
+			checkRecord(t, recorded, requiredCounts)
 		})
 	}
 }
 
-func recordRun(t *testing.T, cluster *clustertest.Cluster, seed uint64) *record {
+func makeClusterOptions(seed uint64) clustertest.Options {
+	options := clustertest.Options{
+		Network: memnet.Options{Seed: seed, LocalDelay: time.Millisecond, ZoneDelay: zoneDelay, Jitter: 4 * time.Millisecond},
+		Timing:  topology.Timing{GracePeriod: time.Minute, Retention: 20 * time.Second}, RestartDelay: time.Second,
+	}
+	if seed%defaultCodeInterval != 0 {
+		options.ConfigureCluster = repairtest.SelectSmallCode
+	}
+	return options
+}
+
+// recordRun injects each fault roundCount times. openOtherClients, unless nil, returns a function for each further client that runs one operation.
+func recordRun(t *testing.T, cluster *clustertest.Cluster, seed uint64, roundCount int, openOtherClients func(*record) []func(context.Context)) *record {
 	r := &record{t: t, counts: map[string]int{}}
 	inspector := &libraryClient{record: r, Client: clienttest.Open(t, cluster, coset.Options{Timeout: time.Minute})}
 	for _, bucket := range buckets {
@@ -81,10 +86,14 @@ func recordRun(t *testing.T, cluster *clustertest.Cluster, seed uint64) *record 
 			require.NoError(t, inspector.ConfigureBucket(t.Context(), bucket, coset.BucketSettings{Versioning: new(coset.VersioningEnabled)}))
 		}
 	}
-	stopClients := startClients(t, cluster, r, seed)
+	var otherClients []func(context.Context)
+	if openOtherClients != nil {
+		otherClients = openOtherClients(r)
+	}
+	stopClients := startClients(t, cluster, r, seed, otherClients)
 	defer stopClients()
 	faults := &injector{Cluster: cluster, t: t, random: rand.New(rand.NewPCG(seed, 0))}
-	all := slices.Repeat(faults.listFaults(), 2)
+	all := slices.Repeat(faults.listFaults(), roundCount)
 	for _, index := range faults.random.Perm(len(all)) {
 		faults.holdFault()
 		t.Logf("%d: %s", r.clock.Load(), all[index].name)
@@ -98,7 +107,7 @@ func recordRun(t *testing.T, cluster *clustertest.Cluster, seed uint64) *record 
 	return r
 }
 
-func startClients(t *testing.T, cluster *clustertest.Cluster, r *record, seed uint64) (stop func()) {
+func startClients(t *testing.T, cluster *clustertest.Cluster, r *record, seed uint64, otherClients []func(context.Context)) (stop func()) {
 	stopContext, cancel := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	var streamCount uint64
@@ -123,6 +132,9 @@ func startClients(t *testing.T, cluster *clustertest.Cluster, r *record, seed ui
 	gateways := []*gatewaytest.Endpoint{startGateway(t, cluster, 0), startGateway(t, cluster, 1)}
 	startClient((&s3Client{record: r, gateways: gateways, random: newRandom()}).changeKey)
 	startClient((&s3Client{record: r, gateways: gateways, random: newRandom(), pinnedSizes: map[download]int64{}}).readRange)
+	for _, runOperation := range otherClients {
+		startClient(runOperation)
+	}
 	return func() {
 		cancel()
 		clients.Wait()
@@ -162,7 +174,7 @@ func (c *libraryClient) readAllVersions() {
 	}
 }
 
-func checkRecord(t *testing.T, r *record) {
+func checkRecord(t *testing.T, r *record, expectedCounts []string) {
 	if r == nil {
 		return // The run has failed, or has happened in a child process.
 	}
@@ -175,5 +187,5 @@ func checkRecord(t *testing.T, r *record) {
 		t.Logf("%s: %d", name, r.counts[name])
 	}
 	t.Logf("%d operations are checked", operationCount)
-	assert.Subset(t, slices.Collect(maps.Keys(r.counts)), requiredCounts)
+	assert.Subset(t, slices.Collect(maps.Keys(r.counts)), expectedCounts)
 }

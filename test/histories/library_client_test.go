@@ -152,6 +152,9 @@ func (c *libraryClient) readOpenObject(ctx context.Context, p *pair, o *operatio
 func (c *libraryClient) listPair(ctx context.Context, p *pair, includesVersions bool) (*operation, outcome) {
 	o, options := &operation{action: listKeys, variant: "library"}, coset.ListOptions{Prefix: p.prefix}
 	addEntry := func(info coset.ObjectInfo) {
+		if info.Key == p.prefix {
+			return // A mount keeps an emptied directory with this key.
+		}
 		keyIndex := strings.TrimPrefix(info.Key, p.prefix)[0] - '0'
 		o.listed[keyIndex] = append(o.listed[keyIndex], newEntry(info))
 	}

@@ -68,6 +68,8 @@ type operation struct {
 	// version selects an entry, or the source of a copy or move. Zero selects the current version.
 	version, ifMatch            coset.VersionID
 	ifNoneMatch, marksAbsentKey bool
+	// isByName means that the client sees no version IDs. Its move takes whichever version is current.
+	isByName bool
 	// entry is what a change writes or a read returns. A read's tag and hasHold count only with hasAttributes.
 	entry         entry
 	hasAttributes bool
@@ -160,6 +162,9 @@ func (s *pairState) matchRead(o *operation) bool {
 		return o.outcome == notFound
 	}
 	found := &s.entries[o.keyIndex][index]
+	if o.isByName {
+		return o.outcome == succeeded && found.size == o.entry.size
+	}
 	return o.outcome == succeeded && found.matchObservation(o.entry) && (!o.hasAttributes || *found == o.entry)
 }
 
@@ -181,6 +186,9 @@ func (s *pairState) matchListing(o *operation, keyIndex int) bool {
 
 // applyChange returns the outcomes that the specification allows.
 func (s *pairState) applyChange(o *operation) []outcome {
+	if o.action == moveObject && o.isByName {
+		return s.applyRename(o)
+	}
 	if o.action == copyObject || o.action == moveObject {
 		return s.applyCopy(o)
 	}
@@ -235,6 +243,17 @@ func (s *pairState) applyCopy(o *operation) []outcome {
 	if s.addEntry(o.keyIndex, o.entry); o.action == moveObject {
 		s.addEntry(sourceKeyIndex, entry{size: markerSize})
 	}
+	return []outcome{succeeded}
+}
+
+func (s *pairState) applyRename(o *operation) []outcome {
+	sourceKeyIndex := 1 - o.keyIndex
+	if !s.hasCurrentVersion(sourceKeyIndex) {
+		return []outcome{notFound}
+	}
+	source := s.entries[sourceKeyIndex][0]
+	s.addEntry(o.keyIndex, entry{size: source.size, tag: source.tag})
+	s.addEntry(sourceKeyIndex, entry{size: markerSize})
 	return []outcome{succeeded}
 }
 
