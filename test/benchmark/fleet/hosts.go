@@ -58,12 +58,18 @@ func (h *hostList) listServers() []topology.ServerID {
 	return slices.SortedFunc(maps.Keys(h.servers), topology.ServerID.Compare)
 }
 
-// createCluster puts group g in zone g mod 5. The timing is that of production, except for the grace period.
+func (h *hostList) getAddress(server topology.ServerID) string {
+	return fmt.Sprintf("%s:%d", h.servers[server], firstPort+int(server.Slot))
+}
+
+// getZone puts group g in zone g mod 5.
+func getZone(server topology.ServerID) int { return int(server.Group) % shape.ZoneCount }
+
+// createCluster creates the cluster directory. The timing is that of production, except for the grace period.
 func (o *options) createCluster(ctx context.Context, hosts *hostList) error {
 	inventory := []byte("address,zone,group,slot\n")
 	for _, server := range hosts.listServers() {
-		inventory = fmt.Appendf(inventory, "%s:%d,%d,%d,%d\n",
-			hosts.servers[server], firstPort+int(server.Slot), int(server.Group)%shape.ZoneCount, server.Group, server.Slot)
+		inventory = fmt.Appendf(inventory, "%s,%d,%d,%d\n", hosts.getAddress(server), getZone(server), server.Group, server.Slot)
 	}
 	path := filepath.Join(o.clusterDirectory, "servers.csv")
 	if err := os.Mkdir(o.clusterDirectory, 0o700); err != nil {

@@ -31,7 +31,7 @@ type options struct {
 	minSize, maxSize, minRange, maxRange                         config.ByteSize
 	rangeRate, openEndedShare, fileRate                          float64
 	healthyDuration, pausedDuration, restartInterval, timeout    time.Duration
-	gracePeriod                                                  time.Duration
+	gracePeriod, roundTrip                                       time.Duration
 	periods                                                      string
 	labs                                                         labOptions
 }
@@ -71,6 +71,7 @@ func runCommand() error {
 	flag.IntVar(&o.processCount, "processes", 1, "instances of coset bench, or processes of labs, on each client host")
 	flag.DurationVar(&o.gracePeriod, "grace-period", 5*time.Second, "grace period of the cluster that init creates")
 	flag.StringVar(&o.periods, "periods", "", "comma-separated NAME=OFFSET, such as healthy=30s,loss=3m: breakdown splits the load at these times after its start")
+	flag.DurationVar(&o.roundTrip, "round-trip", 0, "delay that servers add to their connections to other zones, for a network without one")
 	o.labs.addFlags()
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

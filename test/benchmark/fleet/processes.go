@@ -14,6 +14,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/provision"
+	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/test/benchmark/harddisk"
 	"github.com/tinmoor/coset/test/benchmark/instrument"
 )
@@ -70,8 +71,19 @@ func (o *options) readProcessID(name string) (int, error) {
 
 // writeModelSettings also opens a gateway's control socket, although that process does not use its disk.
 func (o *options) writeModelSettings(name string) error {
-	return instrument.WriteSettings(o.getProcessConfigPath(name),
-		instrument.Settings{DataDirectory: filepath.Join(o.dataDirectory, name, "data"), Disk: selectDiskParameters(o.hasCatalog(name))})
+	settings := instrument.Settings{DataDirectory: filepath.Join(o.dataDirectory, name, "data"), Disk: selectDiskParameters(o.hasCatalog(name)), RoundTrip: o.roundTrip}
+	if self, err := topology.ParseServerID(name); err == nil && o.roundTrip > 0 {
+		hosts, err := readHosts(o.hostsPath)
+		if err != nil {
+			return err
+		}
+		for server := range hosts.servers {
+			if getZone(server) != getZone(self) {
+				settings.RemoteAddresses = append(settings.RemoteAddresses, hosts.getAddress(server))
+			}
+		}
+	}
+	return instrument.WriteSettings(o.getProcessConfigPath(name), settings)
 }
 
 // startServer starts a server that outlives this command.

@@ -64,7 +64,7 @@ func (o *options) recordUsage(ctx context.Context, names []string) error {
 				if totals.HasCatalog != hadCatalog[name] {
 					hadCatalog[name] = totals.HasCatalog
 					// A process that ends meanwhile gets its parameters at its next start.
-					_ = instrument.SetSpeed(o.getProcessConfigPath(name), instrument.Settings{Disk: selectDiskParameters(totals.HasCatalog)})
+					_ = instrument.SetSpeed(o.getProcessConfigPath(name), instrument.Settings{Disk: selectDiskParameters(totals.HasCatalog), RoundTrip: o.roundTrip})
 				}
 			}
 		}
