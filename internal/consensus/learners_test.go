@@ -97,3 +97,28 @@ func TestLateLearnerIsNamedAndDelaysNoOtherChange(t *testing.T) {
 		require.Empty(t, host.GetStatus().Membership.Learners)
 	})
 }
+
+func TestJoinSendsSeveralChunksPerRoundTrip(t *testing.T) {
+	const chunkCount, roundTrip = 24, 200 * time.Millisecond
+	runInVirtualTime(t, func(t *testing.T) {
+		c := newCluster(t, "")
+		c.options.RetainedEntryCount = 10
+		c.startAll()
+		c.memoryNetwork.getHost(c.servers[10].id).SetLink(memnet.Link{Delay: roundTrip / 2})
+		c.memoryNetwork.getHost(c.servers[11].id).SetLink(memnet.Link{Delay: roundTrip / 2})
+		measureJoin := func(index int) time.Duration {
+			host := c.getHost(c.waitForLeader())
+			startTime := time.Now()
+			require.NoError(t, host.AddLearners(t.Context(), c.listServerIDs(index)))
+			return time.Since(startTime)
+		}
+		emptyDuration := measureJoin(10)
+		for index := range chunkCount {
+			c.write(fmt.Sprint("large", index), slowJoinValue)
+		}
+		require.Less(t, measureJoin(11)-emptyDuration, chunkCount*roundTrip/2)
+		for index := range chunkCount {
+			c.requireLocalValue(11, fmt.Sprint("large", index), slowJoinValue)
+		}
+	})
+}

@@ -1,21 +1,21 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/consensus/quorum"
 	"github.com/tinmoor/coset/internal/consensus/storage"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -106,34 +106,87 @@ func (n *node) sendSnapshot(member quorum.MemberID, term uint64) error {
 	return err
 }
 
-// sendChunks sends the keys above lastKey. It reads the next chunk while the previous one is in transit, so it holds three
-// chunks at most. With errTransferMoved it returns the receiver's progress.
-func (n *node) sendChunks(snapshot pebble.Reader, request *snapshotRequest, lastKey []byte) (progress *storage.SnapshotProgress, err error) {
-	sendChunk := func(chunk []byte) (err error) {
-		ctx, cancel := context.WithTimeout(n.ctx, snapshotTimeoutFactor*n.getElectionTimeout())
-		defer cancel()
-		request.Chunk = chunk
-		if progress, err = snapshotEndpoint.Call(ctx, n.options.Client, request.To.GetServer(), request); err != nil {
+// sendChunks sends the keys above lastKey. With errTransferMoved it returns the receiver's progress.
+func (n *node) sendChunks(snapshot pebble.Reader, request *snapshotRequest, lastKey []byte) (*storage.SnapshotProgress, error) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	sender := &chunkSender{node: n, request: request, windowLength: 1}
+	err := storage.ScanChunksAfter(snapshot, lastKey, func(chunk []byte) error { return sender.sendChunk(ctx, chunk) })
+	if err == nil {
+		err = sender.finishTransfer(ctx)
+	}
+	return sender.progress, err
+}
+
+// chunkSender keeps several chunks of one transfer in transit, so that the round trip does not limit its rate.
+type chunkSender struct {
+	node *node
+	// request.Sequence is that of the oldest chunk without an acknowledgement.
+	request *snapshotRequest
+	// inTransit has the completion channel of each such chunk, in order.
+	inTransit []chan *transport.Call
+	// windowLength limits inTransit. It is 1 until the receiver has offered more.
+	windowLength int
+	// progress is the receiver's last answer.
+	progress *storage.SnapshotProgress
+}
+
+// sendChunk waits for room in the window, and starts the request for chunk.
+func (s *chunkSender) sendChunk(ctx context.Context, chunk []byte) error {
+	if err := s.waitForAcknowledgements(s.windowLength - 1); err != nil {
+		return err
+	}
+	request := *s.request
+	request.Sequence += len(s.inTransit)
+	request.Chunk = chunk
+	done := make(chan *transport.Call, 1)
+	s.node.options.Client.Go(ctx, request.To.GetServer(), &transport.Call{Request: snapshotEndpoint.NewMessage(&request, nil)}, done)
+	s.inTransit = append(s.inTransit, done)
+	return nil
+}
+
+// finishTransfer sends the empty chunk once all others are acknowledged, and waits for its answer.
+func (s *chunkSender) finishTransfer(ctx context.Context) error {
+	if err := s.waitForAcknowledgements(0); err != nil {
+		return err
+	}
+	if err := s.sendChunk(ctx, nil); err != nil {
+		return err
+	}
+	return s.waitForAcknowledgements(0)
+}
+
+// waitForAcknowledgements returns once at most maxInTransitCount chunks are in transit.
+func (s *chunkSender) waitForAcknowledgements(maxInTransitCount int) (err error) {
+	for len(s.inTransit) > maxInTransitCount {
+		if s.progress, err = s.waitForOldestAnswer(); err != nil {
 			return err
 		}
-		if progress.IsComplete || progress.NextSequence > 0 {
+		if s.progress.IsComplete || s.progress.NextSequence > 0 {
 			return errTransferMoved
 		}
-		request.Sequence++
-		return n.withLock(func() error { return n.recordChunkLocked(request) })
-	}
-	var inTransit errgroup.Group
-	err = storage.ScanChunksAfter(snapshot, lastKey, func(chunk []byte) error {
-		if err := inTransit.Wait(); err != nil {
+		s.inTransit = s.inTransit[1:]
+		s.request.Sequence++
+		s.windowLength = min(max(s.progress.WindowLength, 1), storage.SnapshotWindowLength)
+		if err := s.node.withLock(func() error { return s.node.recordChunkLocked(s.request) }); err != nil {
 			return err
 		}
-		inTransit.Go(func() error { return sendChunk(chunk) })
-		return nil
-	})
-	if err = cmp.Or(inTransit.Wait(), err); err == nil {
-		err = sendChunk(nil)
 	}
-	return progress, err
+	return nil
+}
+
+func (s *chunkSender) waitForOldestAnswer() (*storage.SnapshotProgress, error) {
+	timeout := snapshotTimeoutFactor * s.node.getElectionTimeout()
+	select {
+	case call := <-s.inTransit[0]:
+		if call.Err != nil {
+			return nil, call.Err
+		}
+		call.Response.Body.Release()
+		return snapshotEndpoint.DecodeResponse(call.Response.Header)
+	case <-time.After(timeout):
+		return nil, errcode.New(errcode.Unavailable, "chunk %d of the catalog snapshot has no answer after %s", s.request.Sequence, timeout)
+	}
 }
 
 // recordChunkLocked counts the acknowledged chunks of request. It fails if the transfer is no longer this member's job.
@@ -149,7 +202,7 @@ func (n *node) recordChunkLocked(request *snapshotRequest) error {
 	return nil
 }
 
-func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *snapshotRequest) (*storage.SnapshotProgress, error) {
+func (h *Host) handleSnapshot(ctx context.Context, peer *identity.Peer, request *snapshotRequest) (*storage.SnapshotProgress, error) {
 	n, err := h.getNode()
 	if err != nil {
 		return nil, err
@@ -173,7 +226,11 @@ func (h *Host) handleSnapshot(_ context.Context, peer *identity.Peer, request *s
 	progress := new(storage.SnapshotProgress)
 	install := func(transfer *storage.IncomingSnapshot) error { return n.offerSnapshot(transfer, message) }
 	return progress, n.useDatabase(func() (err error) {
+		if err := n.receiver.WaitForEarlierChunks(ctx, n.ctx, &request.SnapshotChunk); err != nil {
+			return err
+		}
 		*progress, err = n.receiver.ReceiveChunk(n.ctx, &request.SnapshotChunk, install)
+		progress.WindowLength = storage.SnapshotWindowLength
 		return err
 	})
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/tinmoor/coset/internal/wait"
 )
 
+// SnapshotWindowLength is the most chunks of one transfer in transit. At a round trip of 20 ms it permits 200 MB/s, which is more
+// than a receiver writes.
+const SnapshotWindowLength = 4
+
 // SnapshotChunk is one part of a snapshot. Sequence 0 starts or resumes a transfer, and an empty Chunk ends it.
 // TransferID is never 0, and is equal only for transfers of the same state.
 type SnapshotChunk struct {
@@ -17,9 +21,11 @@ type SnapshotChunk struct {
 	Chunk      []byte
 }
 
-// SnapshotProgress answers the first chunk of a transfer that the receiver has begun before, with this sender or another.
-// It is empty in every other answer, and from release 0.5.0.
+// SnapshotProgress answers a chunk. It is empty from release 0.5.0, which refuses a chunk that overtakes another.
 type SnapshotProgress struct {
+	// WindowLength is the number of chunks that the sender may have in transit. The other fields answer only the first chunk of a
+	// transfer that the receiver has begun before, with this sender or another.
+	WindowLength int `cbor:",omitempty"`
 	// NextSequence is that of the next chunk, which must begin after LastKey.
 	NextSequence int    `cbor:",omitempty"`
 	LastKey      []byte `cbor:",omitempty"`
@@ -45,11 +51,42 @@ type SnapshotReceiver struct {
 	transfer *IncomingSnapshot
 	// completedID is the TransferID of the last complete transfer.
 	completedID uint64
+	// chunkReceived wakes the callers of WaitForEarlierChunks.
+	chunkReceived wait.Broadcast
+}
+
+// WaitForEarlierChunks waits while request is ahead of its transfer by less than SnapshotWindowLength, because the handlers of the
+// chunks in transit run in any order. It returns early if ctx or member ends.
+func (r *SnapshotReceiver) WaitForEarlierChunks(ctx, member context.Context, request *SnapshotChunk) error {
+	for {
+		received := r.chunkReceived.Watch()
+		if !r.isAhead(request) {
+			return nil
+		}
+		select {
+		case <-received:
+		case <-member.Done():
+			return nil // ReceiveChunk refuses.
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (r *SnapshotReceiver) isAhead(request *SnapshotChunk) bool {
+	r.lock.Lock()
+	defer r.lock.Unlock()
+	if r.transfer == nil || r.transfer.transferID != request.TransferID {
+		return false
+	}
+	distance := request.Sequence - r.transfer.nextSequence
+	return distance > 0 && distance < SnapshotWindowLength
 }
 
 // ReceiveChunk calls install when the transfer is complete, and then discards its files. It refuses once member has ended.
 // After an error of install, the transfer can be resumed.
 func (r *SnapshotReceiver) ReceiveChunk(member context.Context, request *SnapshotChunk, install func(*IncomingSnapshot) error) (SnapshotProgress, error) {
+	defer r.chunkReceived.Wake()
 	r.lock.Lock()
 	defer r.lock.Unlock()
 	switch transfer := r.transfer; {

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"context"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -44,4 +46,42 @@ func TestSnapshotReceiverTakesOnlyTheNextChunkOfTheLatestTransfer(t *testing.T) 
 	require.NoError(t, receiveChunk(2, 1, nil))
 	require.Equal(t, []uint64{2}, installedIDs)
 	require.Nil(t, receiver.transfer)
+}
+
+func TestSnapshotChunkWaitsOnlyWithinTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		receiver := SnapshotReceiver{Database: NewDatabase(vfs.NewMem(), "catalog", MaxMemTableSize, slog.New(slog.DiscardHandler), func(error) {})}
+		defer receiver.DiscardTransfer()
+		receiveChunk := func(ctx context.Context, transferID uint64, sequence int) error {
+			request := &SnapshotChunk{TransferID: transferID, Sequence: sequence, Chunk: AppendRecord(nil, []byte{'k', byte(sequence)}, nil)}
+			if err := receiver.WaitForEarlierChunks(ctx, t.Context(), request); err != nil {
+				return err
+			}
+			_, err := receiver.ReceiveChunk(t.Context(), request, nil)
+			return err
+		}
+		results := make(chan error, SnapshotWindowLength)
+		startChunk := func(ctx context.Context, sequence int) {
+			go func() { results <- receiveChunk(ctx, 1, sequence) }()
+			synctest.Wait()
+		}
+		require.NoError(t, receiveChunk(t.Context(), 1, 0))
+		require.ErrorIs(t, receiveChunk(t.Context(), 1, SnapshotWindowLength+1), errcode.ErrStale)
+		for sequence := SnapshotWindowLength; sequence > 0; sequence-- {
+			require.Empty(t, results)
+			startChunk(t.Context(), sequence)
+		}
+		for range SnapshotWindowLength {
+			require.NoError(t, <-results)
+		}
+
+		cancelled, cancel := context.WithCancel(t.Context())
+		startChunk(cancelled, SnapshotWindowLength+2)
+		cancel()
+		require.ErrorIs(t, <-results, context.Canceled)
+
+		startChunk(t.Context(), SnapshotWindowLength+2)
+		require.NoError(t, receiveChunk(t.Context(), 2, 0))
+		require.ErrorIs(t, <-results, errcode.ErrStale, "another transfer has begun")
+	})
 }
