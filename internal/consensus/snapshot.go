@@ -111,7 +111,7 @@ func (n *node) sendChunks(snapshot pebble.Reader, request *snapshotRequest, last
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	sender := &chunkSender{node: n, request: request, windowLength: 1}
-	err := storage.ScanChunksAfter(snapshot, lastKey, func(chunk []byte) error { return sender.sendChunk(ctx, chunk) })
+	err := n.database.ScanChunksWithReadahead(ctx, snapshot, lastKey, func(chunk []byte) error { return sender.sendChunk(ctx, chunk) })
 	if err == nil {
 		err = sender.finishTransfer(ctx)
 	}
