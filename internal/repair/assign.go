@@ -20,6 +20,8 @@ const (
 	checkSizeFactor = 8
 	// messageCostBytes is the number of bytes whose transfer costs as much as one more message.
 	messageCostBytes = 23 << 10
+	// A local job gives up at most its lanes over spareLaneDivisor for slow members, because the pads grow as the lanes become fewer.
+	spareLaneDivisor = 5
 )
 
 // RoleOptions describes the servers among which AssignRoles chooses. The zero value allows all of them.
@@ -28,6 +30,8 @@ type RoleOptions struct {
 	IsUp func(topology.ServerID) bool
 	// Suspects get a role only if there is no plan without them. The last ones get it first.
 	Suspects []topology.ServerID
+	// SlowServers follow Suspects in a global job. A local job leaves them out only while it keeps most of its lanes. The slowest are first.
+	SlowServers []topology.ServerID
 	// Voters are the last choice as dealers and collectors, because every read waits for them.
 	Voters []topology.ServerID
 	// Ordinal selects the dealers and collectors. It should be the same for all jobs of a placement, so that they reuse connections.
@@ -43,11 +47,11 @@ type RoleOptions struct {
 }
 
 // GetJobBytes returns the bytes per share index at which a job is efficient. With few lanes it needs too much memory; see GetReservedBytes.
-func GetJobBytes(config *topology.Config, plan *Plan) int {
+func GetJobBytes(targetCount int, isLocal bool) int {
 	switch {
-	case len(plan.Targets) == 0:
+	case targetCount == 0:
 		return checkSizeFactor * efficientJobBytes
-	case plan.IsLocal():
+	case isLocal:
 		return localSizeFactor * efficientJobBytes
 	default:
 		return efficientJobBytes
@@ -75,7 +79,8 @@ func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
 	isUp := func(server topology.ServerID) bool {
 		return options.IsUp == nil || options.IsUp(server) || slices.Contains(members, server)
 	}
-	isTrusted := func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(options.Suspects, server) }
+	avoided := slices.Concat(options.Suspects, options.SlowServers)
+	isTrusted := func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(avoided, server) }
 	p.Dealers, p.Processors, p.Collectors, p.Relays = nil, nil, nil, nil
 	if !options.OmitsRelays && options.MismatchCount == 0 {
 		p.AddRelays(config, isTrusted)
@@ -88,7 +93,7 @@ func (p *Plan) AssignRoles(config *topology.Config, options RoleOptions) error {
 	if p.IsLocal() {
 		assign = r.assignLocalRoles
 	}
-	for suspects := options.Suspects; ; suspects = suspects[:len(suspects)/2] {
+	for suspects := avoided; ; suspects = suspects[:len(suspects)/2] {
 		r.isAllowed = func(server topology.ServerID) bool { return isUp(server) && !slices.Contains(suspects, server) }
 		if assign() {
 			return nil
@@ -154,10 +159,24 @@ func (r *roleAssigner) assignLocalRoles() bool {
 		dealerCount = 0
 	}
 	laneCount, outside := r.getMaxLaneCount(), r.listOutsideDealers()
+	inside = r.removeSlowMembers(inside, laneCount, min(len(outside), dealerCount)-dealerCount)
 	outside = outside[:min(len(outside), dealerCount, max(0, laneCount+dealerCount-len(inside)))]
 	laneCount = min(laneCount, len(inside)+len(outside)-dealerCount)
 	plan.Processors, plan.Dealers = inside[:laneCount:laneCount], slices.Concat(outside, inside[laneCount:])[:dealerCount]
 	return true
+}
+
+// removeSlowMembers returns members without the slow ones that a local job can spare. With all members it has
+// len(members)+laneOffset lanes, and at most maxLaneCount. A member without a role exchanges about a third fewer bytes.
+func (r *roleAssigner) removeSlowMembers(members []topology.ServerID, maxLaneCount, laneOffset int) []topology.ServerID {
+	laneCount := min(maxLaneCount, len(members)+laneOffset)
+	minLaneCount := laneCount - laneCount/spareLaneDivisor
+	for _, slow := range r.SlowServers {
+		if len(members)+laneOffset > minLaneCount {
+			members = slices.DeleteFunc(members, func(member topology.ServerID) bool { return member == slow })
+		}
+	}
+	return members
 }
 
 // listOutsideDealers returns the possible dealers of a local job in the zone's other groups, with the trunk guarantee one of each.

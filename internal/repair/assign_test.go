@@ -119,7 +119,7 @@ func TestRandomOptionsGiveValidRolesThatFitInMemory(t *testing.T) {
 			Voters: config.InitialVoters, Ordinal: random.IntN(9), Rotation: random.IntN(100), Variation: random.Uint64() % 3,
 			FailureCount: random.IntN(4), MismatchCount: random.IntN(2) * random.IntN(70),
 		}
-		dataBytes := []int{0, 16, 50_000, repair.GetJobBytes(config, &plan) - segment.KeyBlockSize}[random.IntN(4)]
+		dataBytes := []int{0, 16, 50_000, repair.GetJobBytes(len(plan.Targets), plan.IsLocal()) - segment.KeyBlockSize}[random.IntN(4)]
 		assigned := requireRoles(t, config, plan, dataBytes, options)
 		require.Equal(t, listRoles(assigned), removeServers(listRoles(assigned), down...))
 		reservedBytes := repair.GetReservedBytes(config, &repair.Job{Plan: *assigned})
@@ -200,5 +200,19 @@ func TestMemberOfRemovedGroupGetsNoRoles(t *testing.T) {
 	} {
 		plan.KeyBytes, plan.DataBytes = segment.KeyBlockSize, fullJobBytes
 		require.ErrorIs(t, plan.AssignRoles(identitytest.NewConfig(5), repair.RoleOptions{}), errcode.ErrUnavailable)
+	}
+}
+
+func TestLocalJobSparesSlowMembersWhileItKeepsMostLanes(t *testing.T) {
+	for groupCount, expected := range map[int]struct{ laneCount, sparedCount int }{5: {3, 0}, 40: {8, 2}} {
+		config := identitytest.NewConfig(groupCount)
+		members := config.ListGroupServers(0)
+		options := repair.RoleOptions{SlowServers: members[3:6]}
+		plan := repair.Plan{Dimension: config.Dimension, Targets: members[:1], Helpers: members[1:]}
+		assigned := requireRoles(t, config, plan, 2*fullJobBytes-segment.KeyBlockSize, options)
+		require.Len(t, assigned.Processors, expected.laneCount)
+		for position, slow := range options.SlowServers {
+			require.Equal(t, position >= expected.sparedCount, slices.Contains(listRoles(assigned), slow), "%d groups, %s", groupCount, slow)
+		}
 	}
 }

@@ -32,9 +32,10 @@ type attempt struct {
 	// participants is the result of Plan.ListParticipants.
 	participants []topology.ServerID
 
-	isLate  bool
-	pacer   *pacer
-	inboxes [kindCount]*inbox
+	isLate      bool
+	pacer       *pacer
+	slowestStep slowestStep
+	inboxes     [kindCount]*inbox
 
 	nonce     Nonce
 	runFilter runFilter
@@ -156,7 +157,7 @@ func (a *attempt) runRoles(ctx context.Context, request *RunRequest) (*Outcome, 
 		return nil, err
 	}
 	a.participant.reduceReservation(a, len(a.ranges.GetBytes())+a.inboxes[KindProjection].getCapacityBytes())
-	outcome := &Outcome{}
+	outcome := &Outcome{SlowestStep: new(a.slowestStep.getStep())}
 	if a.isChecked() {
 		outcome.Nonce = &a.nonce
 	} else if a.isTarget {

@@ -41,6 +41,8 @@ type Coordinator struct {
 	Client *transport.Client
 	// ObserveWait, if set, receives the waits that participants report. Its calls are not concurrent.
 	ObserveWait func(server topology.ServerID, wait Wait)
+	// ObserveStep, if set, receives the slowest step of each participant, once that has exchanged its symbols. Its calls are not concurrent.
+	ObserveStep func(server topology.ServerID, step Step)
 	// ObserveExchangeEnd, if set, is called once the targets have all symbols. From then on, a participant holds only its ranges.
 	ObserveExchangeEnd func()
 
@@ -184,6 +186,9 @@ func (c Coordinator) runPhase(ctx context.Context, message transport.Message, se
 		}
 		if outcome.Wait != nil && c.ObserveWait != nil {
 			c.ObserveWait(call.Server, *outcome.Wait)
+		}
+		if outcome.SlowestStep != nil && c.ObserveStep != nil {
+			c.ObserveStep(call.Server, *outcome.SlowestStep)
 		}
 		outcome.Projections = bytes.Clone(call.Response.Body.GetBytes())
 		if !acceptOutcome(call.Server, outcome) {

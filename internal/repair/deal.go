@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/tinmoor/coset/internal/buffer"
 	"github.com/tinmoor/coset/internal/coding/entropy"
@@ -82,6 +83,7 @@ func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, pad
 		messages[index], remaining = remaining[:length+trailerBytes], remaining[length+trailerBytes:]
 		pads[index], masks[index] = messages[index][:length], messages[index][length:]
 	}
+	start := time.Now()
 	err := a.pacer.runStep(ctx, throttle.Compute, len(storage.Bytes), func() (err error) {
 		if !padIndexes.IsEmpty() {
 			err = draw(pads, padIndexes)
@@ -94,6 +96,7 @@ func (a *attempt) dealWords(ctx context.Context, padKind Kind, padBytes int, pad
 	if err != nil {
 		return err
 	}
+	a.slowestStep.recordStep(a.self, start)
 	return a.sendMessages(ctx, receivers, func(position int) (Delivery, []byte) {
 		index, _ := plan.config.GetShareIndex(receivers[position])
 		if slices.Contains(padReceivers, receivers[position]) {

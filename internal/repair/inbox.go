@@ -35,8 +35,11 @@ type mailboxList struct {
 	isSummed bool
 }
 
-// getCapacityBytes counts every mailbox also for a sum, because the transport may be receiving all messages at once.
+// getCapacityBytes returns the memory of the inbox. The transport accounts for the fragments that are still arriving.
 func (l *mailboxList) getCapacityBytes() int {
+	if l.isSummed {
+		return min(1, len(l.senders)) * l.messageBytes
+	}
 	return len(l.senders)*l.messageBytes + l.firstExtraBytes
 }
 

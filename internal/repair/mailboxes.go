@@ -78,15 +78,24 @@ func (p *validPlan) getReservedBytes(server topology.ServerID, mailboxes *[kindC
 	return byteCount + len(p.targets)*mailboxes[KindBlindedShare].messageBytes
 }
 
-// GetReservedBytes returns the most memory that one participant reserves for job, or 0 if its plan is not valid.
-func GetReservedBytes(config *topology.Config, job *Job) (byteCount int) {
+// ListReservedBytes returns the memory that each participant reserves for job, or nil if its plan is not valid.
+func ListReservedBytes(config *topology.Config, job *Job) map[topology.ServerID]int64 {
 	plan, err := validatePlan(config, &job.Plan)
 	if err != nil {
-		return 0
+		return nil
 	}
+	byteCounts := map[topology.ServerID]int64{}
 	for _, server := range job.Plan.ListParticipants() {
 		mailboxes := plan.listMailboxes(server, len(job.Items))
-		byteCount = max(byteCount, plan.getReservedBytes(server, &mailboxes))
+		byteCounts[server] = int64(plan.getReservedBytes(server, &mailboxes))
 	}
-	return byteCount
+	return byteCounts
+}
+
+// GetReservedBytes returns the largest result of ListReservedBytes, or 0.
+func GetReservedBytes(config *topology.Config, job *Job) (largestBytes int) {
+	for _, byteCount := range ListReservedBytes(config, job) {
+		largestBytes = max(largestBytes, int(byteCount))
+	}
+	return largestBytes
 }

@@ -89,6 +89,8 @@ type Outcome struct {
 	Nonce *Nonce `cbor:",omitempty"`
 	// Wait is the participant's longest so far.
 	Wait *Wait `cbor:",omitempty"`
+	// SlowestStep is in the reply to Run.
+	SlowestStep *Step `cbor:"1,keyasint,omitempty"`
 	// Projections is the body of a reply to Check: the member's message of KindProjection and then, if it is a verifier that
 	// found a mismatch, those that it got from the holders.
 	Projections []byte `cbor:"-"`

@@ -11,6 +11,10 @@ import (
 	"github.com/tinmoor/coset/internal/transport"
 )
 
+// maxFragmentBytes bounds what a receiver holds of one sender outside the reservations of its jobs. A whole message could also
+// exceed the transport's limit.
+const maxFragmentBytes = 1 << 20
+
 // Throttle decides when a step may use a core, the disk or a link. It is all that the protocols know of pacing.
 type Throttle interface {
 	// AdmitWork returns when work may start.
@@ -103,7 +107,8 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 	// The transport borrows body until every call is done.
 	var pending sync.WaitGroup
 	for offset := 0; offset < len(body); {
-		permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Send, Peer: peer, ByteCount: len(body) - offset, HasOtherSenders: hasOtherSenders})
+		byteCount := min(len(body)-offset, maxFragmentBytes)
+		permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Send, Peer: peer, ByteCount: byteCount, HasOtherSenders: hasOtherSenders})
 		if err != nil {
 			cancel(err)
 			break

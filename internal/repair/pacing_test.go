@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset/internal/clustertest"
+	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/repairtest"
 	"github.com/tinmoor/coset/internal/repair/throttle"
@@ -50,5 +51,21 @@ func TestEverySymbolIsSentInAnAdmittedFragment(t *testing.T) {
 		require.NoError(t, fleet.CheckShares(plan.Targets, written))
 		require.Equal(t, admitted.sentBytes.Load(), sentBytes.Load())
 		require.Zero(t, admitted.openPermitCount.Load())
+	})
+}
+
+// With one lane, the masked values of a processing node are several times as long as the job, and exceed a message of the transport.
+func TestMessageAboveTheLimitOfTheTransportIsFragmented(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+		plan := newGlobalPlan(fleet.Config)
+		blockCount := transport.MaxBodySize/(len(plan.Targets)-1)/segment.BlockSize + 1
+		written := fleet.WriteSegment(plan.Dimension, segment.KeyBlockSize+blockCount*segment.BlockSize, plan.Helpers)
+		job := newWholeShareJob(plan, written)
+		require.NoError(t, job.Plan.AssignRoles(fleet.Config, repair.RoleOptions{MismatchCount: 4}))
+		require.Len(t, job.Plan.Collectors, 1)
+		require.NoError(t, runJob(t, fleet, job))
+		require.NoError(t, fleet.CheckShares(plan.Targets, written))
 	})
 }

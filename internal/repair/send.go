@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math/rand/v2"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -59,6 +60,7 @@ func (a *attempt) sendMessage(ctx context.Context, receiver topology.ServerID, d
 	if receiver == a.self {
 		return a.receiveMessage(a.self, &delivery, cloneToBuffer(body))
 	}
+	defer a.slowestStep.recordStep(receiver, time.Now())
 	hasOtherSenders := delivery.Kind == KindBlindedShare && a.plan.laneCount == 1
 	err := a.pacer.sendFragments(ctx, receiver, body, hasOtherSenders, func(offset int, fragment []byte) transport.Message {
 		delivery.Offset, delivery.RemainingBytes = offset, len(body)-offset-len(fragment)

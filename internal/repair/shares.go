@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -109,6 +110,7 @@ func (a *attempt) runDiskStep(ctx context.Context, step func(order int64)) error
 
 // readShares fills a.ranges and a.storedShares, once the throttle admits it. The store checks the fingerprints, and drops all corrupt shares.
 func (a *attempt) readShares(ctx context.Context) error {
+	defer a.slowestStep.recordStep(a.self, time.Now())
 	reads := make([]store.BatchRead, len(a.items))
 	for position, parts := range a.splitRanges(a.ranges.Bytes) {
 		item := &a.items[position]

@@ -23,6 +23,10 @@ type Planner struct {
 	RetryState
 	// FailedAt holds when each server that is the last choice for a role has failed a job.
 	FailedAt map[topology.ServerID]time.Time
+	// SlowServers have delayed jobs, the slowest first. They are the last choice but for those of FailedAt.
+	SlowServers []topology.ServerID
+	// RoleSetCount, if above 1, is the number of sets of dealers and collectors among which the jobs take turns.
+	RoleSetCount int
 }
 
 // GetOrdinal returns the position, counted from 1, of placement among those of its group in zone. It spreads the roles.
@@ -48,7 +52,8 @@ func (p *Planner) BuildJob(batch *Batch, ranges *repair.Ranges, rotation, failur
 	options := repair.RoleOptions{
 		IsUp:     func(server topology.ServerID) bool { return p.ClusterMap.GetServer(server).Up },
 		Suspects: slices.Concat(batch.Suspects, p.listFailedServers()), Voters: p.ClusterMap.Voters,
-		Ordinal: p.Ordinal, Rotation: rotation, Variation: p.Variation, FailureCount: failureCount, MismatchCount: p.MismatchCount,
+		SlowServers: p.SlowServers, Ordinal: p.Ordinal + rotation%max(1, p.RoleSetCount),
+		Rotation: rotation, Variation: p.Variation, FailureCount: failureCount, MismatchCount: p.MismatchCount,
 		// A lying relay could frame a holder. A check that follows a rebuild is too short to make up for the handshakes without relays.
 		OmitsRelays: p.OmitsRelays || batch.Kind != Rebuild && (batch.Kind != Check || !batch.FollowsRebuild),
 	}
@@ -106,12 +111,15 @@ func (p *Planner) selectHelpers(batch *Batch) []topology.ServerID {
 }
 
 // orderCandidates permutes servers as a function of Variation, unless that is 0. It then moves the catalog's voters, for
-// which every read waits, to the end. The servers that have failed follow, and then the wrong helpers, the most recent last.
+// which every read waits, to the end. The slow servers and those that have failed follow, and then the wrong helpers, the most recent last.
 func (p *Planner) orderCandidates(servers []topology.ServerID) {
 	if p.Variation != 0 {
 		rand.New(rand.NewPCG(p.Variation, 0)).Shuffle(len(servers), func(a, b int) { servers[a], servers[b] = servers[b], servers[a] })
 	}
 	moveToEnd(servers, p.ClusterMap.Voters)
+	for position := range slices.Backward(p.SlowServers) {
+		moveToEnd(servers, p.SlowServers[position:][:1])
+	}
 	if len(p.FailedAt) > 0 {
 		slices.SortStableFunc(servers, func(a, b topology.ServerID) int { return p.FailedAt[a].Compare(p.FailedAt[b]) })
 	}
@@ -119,7 +127,7 @@ func (p *Planner) orderCandidates(servers []topology.ServerID) {
 }
 
 // selectWitnesses returns the holders that take part in the check of a job with helpers: all others, also the source of a
-// move. A Rebuild omits a server that has failed a job recently only if the check verifies its result without it.
+// move. A Rebuild omits a server that has failed or delayed a job recently only if the check verifies its result without it.
 func (p *Planner) selectWitnesses(batch *Batch, helpers []topology.ServerID) []topology.ServerID {
 	witnesses := RemoveServers(batch.Holders, helpers)
 	if batch.Kind != Rebuild {
@@ -129,7 +137,7 @@ func (p *Planner) selectWitnesses(batch *Batch, helpers []topology.ServerID) []t
 		return nil
 	}
 	witnesses = slices.DeleteFunc(witnesses, p.Accusations.IsExcluded)
-	for _, failed := range p.listFailedServers() {
+	for _, failed := range slices.Concat(p.listFailedServers(), p.SlowServers) {
 		remaining := RemoveServers(witnesses, []topology.ServerID{failed})
 		if repair.CanVerify(p.Config, p.Config.GetShareIndexes(slices.Concat(helpers, remaining)), batch.Code.GetDimension()) {
 			witnesses = remaining

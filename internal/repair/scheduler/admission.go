@@ -1,12 +1,9 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
-	"sync"
+	"maps"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/planner"
@@ -15,82 +12,62 @@ import (
 
 // The windows are fractions of repair.GetJobMemoryLimit.
 const (
-	// exchangeFraction is for the jobs whose participants still exchange symbols, which take 3 to 10 times the bytes of the ranges.
-	exchangeFraction = 0.5
-	// streamFraction replaces it for the global jobs of one placement, whose busiest participant is a dealer, and which take more round trips.
-	streamFraction = 0.75
-	// rangeFraction is for the ranges of all running jobs of a rebuild, most of which may wait for the targets' group commit.
-	rangeFraction = 0.3
+	// rebuildFraction is for the jobs with targets. A participant holds 3 to 10 times the bytes of the ranges while it exchanges symbols.
+	rebuildFraction = 0.7
 	// checkFraction is for checks, whose members hold only their ranges.
 	checkFraction = 0.3
 )
 
 const (
-	// A window holds at least minRunningJobCount jobs, so that disks and links work at once, and at most maxRunningJobCount.
-	minRunningJobCount, maxRunningJobCount = 3, 64
-	// The global jobs of a group's placements share only their targets. These hold targetMemoryPerByte times a job's bytes, or with
-	// few lanes what the busiest participant does over globalWeightDivisor.
-	targetMemoryPerByte, globalWeightDivisor = 3, 4
+	// While several placements are at work, each gets a part of its own group's memory: at least that over maxStreamShareDivisor.
+	// So one whose helpers are slow does not hold up the others.
+	maxStreamShareDivisor = 3
+	// The charge of a job below minItemizedJobBytes is not worth a plan of its own.
+	minItemizedJobBytes = 1 << 20
 	// Under the operator's limit a job has the bytes of one second. No limit reduces a job below minLimitedJobBytes per share index.
 	minLimitedJobBytes = 96 << 10
 )
 
-// singleHostMemoryLimit sizes the windows of a cluster on one host. It has no round trips to cover, and the first use of the
-// default's memory by all its servers would cost more CPU time than a short rebuild does.
-const singleHostMemoryLimit = 128 << 20
+const (
+	// A dealer sends and holds several times the bytes of a helper. So the global jobs of a group take turns among maxRoleSetCount sets of
+	// dealers and collectors, in which each server of a small cluster deals about once. Each placement has at least one set.
+	maxRoleSetCount = 7
+	// A set needs about 1,100 connections. Their handshakes cost a tenth of the CPU time of roleSetBytes rebuilt bytes.
+	roleSetBytes = 512 << 20
+)
 
-// selectMemoryLimit returns the limit of which the windows of self are fractions. A configuredLimit of 0 selects the default.
-func selectMemoryLimit(config *topology.Config, self topology.ServerID, configuredLimit int) int {
-	if config.CountHostServers(self) == config.CountServers() {
-		return cmp.Or(configuredLimit, singleHostMemoryLimit)
-	}
-	return cmp.Or(configuredLimit, repair.DefaultMemoryLimit)
+// countRoleSets returns the number of sets of dealers and collectors among which the run's jobs take turns.
+func (s *Scheduler) countRoleSets(run *batchRun) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return max(1, min(maxRoleSetCount/max(1, len(s.tasks)), 1+int(run.stream.rebuiltBytes/roleSetBytes)))
 }
 
-// window limits the running jobs by the memory of their busiest participant.
-type window struct {
-	capacity  int64
-	semaphore *semaphore.Weighted
-}
-
-func newWindow(memoryLimit int, fraction float64) *window {
-	capacity := int64(fraction * float64(repair.GetJobMemoryLimit(memoryLimit)))
-	return &window{capacity: capacity, semaphore: semaphore.NewWeighted(capacity)}
-}
-
-// windowPart is the bytes that one job needs of a window.
-type windowPart struct {
-	window    *window
-	byteCount int64
-}
-
-// acquireParts returns a function that releases all of parts. It may be called again.
-func acquireParts(ctx context.Context, parts ...windowPart) (release func(), err error) {
-	if len(parts) == 0 {
-		return func() {}, nil
-	}
-	w := parts[0].window
-	byteCount := min(max(parts[0].byteCount, w.capacity/maxRunningJobCount), w.capacity)
-	if err := w.semaphore.Acquire(ctx, byteCount); err != nil {
-		return nil, err
-	}
-	releaseOthers, err := acquireParts(ctx, parts[1:]...)
-	if err != nil {
-		w.semaphore.Release(byteCount)
-		return nil, err
-	}
-	return sync.OnceFunc(func() { w.semaphore.Release(byteCount); releaseOthers() }), nil
-}
-
-// admission holds a job's parts of the windows.
+// admission holds a job's parts of the windows. They follow what the participants reserve.
 type admission struct {
-	// releaseExchange releases those that the job needs only while its participants exchange symbols.
-	releaseExchange, releaseRanges func()
+	leases []*windowLease
+	// rangeBytes is what a participant keeps after it has exchanged its symbols.
+	rangeBytes int64
+}
+
+// releaseExchange is for a server that has exchanged its symbols. allServers selects every one.
+func (a admission) releaseExchange(server topology.ServerID) {
+	for _, lease := range a.leases {
+		lease.reduceCharge(a.rangeBytes, func(charged topology.ServerID) bool { return server == allServers || charged == server })
+	}
+}
+
+// restoreExchange is for the attempt that follows a failed one.
+func (a admission) restoreExchange() {
+	for _, lease := range a.leases {
+		lease.restoreCharge()
+	}
 }
 
 func (a admission) releaseAll() {
-	a.releaseExchange()
-	a.releaseRanges()
+	for _, lease := range a.leases {
+		lease.release()
+	}
 }
 
 // getCrashLimitBytes returns the limit of the run's crashWindow, or 0. A local job depends on few servers of other groups, and on all of its own.
@@ -104,16 +81,16 @@ func (s *Scheduler) getCrashLimitBytes(run *batchRun) (limitBytes int64) {
 // getWindow returns the window to which the run's jobs are charged with the memory of their busiest participant.
 func (s *Scheduler) getWindow(run *batchRun) *window {
 	if run.IsLocal() {
-		return s.exchangeWindow
+		return s.rebuildWindow
 	}
 	return run.stream.window
 }
 
 // getJobBytes returns the bytes per share index of the run's next job.
 func (s *Scheduler) getJobBytes(run *batchRun) int64 {
-	jobBytes := int64(repair.GetJobBytes(s.options.Credentials.GetConfig(), &repair.Plan{Targets: run.Targets}))
+	jobBytes := int64(repair.GetJobBytes(len(run.Targets), run.IsLocal()))
 	if run.memoryPerByte > 0 {
-		jobBytes = min(jobBytes, max(minLimitedJobBytes, int64(float64(s.getWindow(run).capacity/minRunningJobCount)/run.memoryPerByte)))
+		jobBytes = min(jobBytes, max(minLimitedJobBytes, int64(float64(s.getWindow(run).getLimit()/minRunningJobCount)/run.memoryPerByte)))
 	}
 	if rate := s.getLimits().BytesPerSecond; rate > 0 {
 		jobBytes = min(jobBytes, max(minLimitedJobBytes, rate/int64(max(1, len(run.Targets)))))
@@ -137,33 +114,63 @@ func (s *Scheduler) waitForLimits(ctx context.Context, rebuiltBytes int64) error
 	return err
 }
 
-// admitJob waits for the operator's limits, and for room in the windows of the run's stream and of the group.
-func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, byteCount int64) (admitted admission, err error) {
-	if err := s.waitForLimits(ctx, byteCount*int64(max(1, len(run.Targets)))); err != nil {
-		return admitted, err
+// getCharge returns the memory of the run's next job on each server.
+func (s *Scheduler) getCharge(run *batchRun, ranges *repair.Ranges) memoryCharge {
+	if run.Kind == planner.Rebuild && ranges.ByteCount >= minItemizedJobBytes {
+		var rotation int
+		s.withLock(func() { rotation = run.stream.jobCount })
+		// The job is planned again once it is admitted, because servers may fail meanwhile. That plan reports an error.
+		if job, err := s.newPlanner(run, s.getRetryState(run)).BuildJob(run.Batch, ranges, rotation, 0); err == nil {
+			return repair.ListReservedBytes(s.options.Credentials.GetConfig(), job)
+		}
 	}
-	memoryBytes := int64(run.memoryPerByte * float64(byteCount))
-	streamPart := windowPart{run.stream.window, memoryBytes}
+	return newUniformCharge(int64(run.memoryPerByte * float64(ranges.ByteCount)))
+}
+
+// getStreamCharge returns what a job with charge needs of its stream's window.
+func (s *Scheduler) getStreamCharge(run *batchRun, charge memoryCharge, byteCount int64) memoryCharge {
 	if limitBytes := s.getCrashLimitBytes(run); limitBytes > 0 {
-		streamPart.byteCount = max(memoryBytes, run.stream.window.capacity*byteCount/limitBytes)
+		return newUniformCharge(max(charge.getLargest(), run.stream.window.getLimit()*byteCount/limitBytes))
 	}
-	exchangeParts, rangeParts := []windowPart{streamPart}, []windowPart{{s.rangeWindow, byteCount}}
-	switch {
-	case run.IsLocal():
-		exchangeParts = []windowPart{{s.exchangeWindow, memoryBytes}}
-	case run.Kind == planner.Rebuild:
-		exchangeParts = append(exchangeParts, windowPart{s.exchangeWindow, max(memoryBytes/globalWeightDivisor, targetMemoryPerByte*byteCount)})
-	case run.Kind == planner.Check && run.FollowsRebuild:
-		exchangeParts, rangeParts = nil, []windowPart{streamPart, {s.verificationWindow, memoryBytes}}
-	default:
-		// These jobs have the lowest priority, so they must not hold a window of the group.
-		exchangeParts, rangeParts = nil, []windowPart{streamPart}
+	var streamCount int
+	s.withLock(func() { streamCount = s.activeWorkerCount })
+	streamCharge := maps.Clone(charge)
+	for server := range charge {
+		if server != allServers && server.Group == s.group {
+			streamCharge[server] *= int64(min(max(1, streamCount), maxStreamShareDivisor))
+		}
 	}
-	if admitted.releaseExchange, err = acquireParts(ctx, exchangeParts...); err != nil {
-		return admitted, err
+	return streamCharge
+}
+
+// admitJob waits for the operator's limits, and for room in the windows of the run's stream and of the group.
+func (s *Scheduler) admitJob(ctx context.Context, run *batchRun, ranges *repair.Ranges) (admission, error) {
+	if err := s.waitForLimits(ctx, ranges.ByteCount*int64(max(1, len(run.Targets)))); err != nil {
+		return admission{}, err
 	}
-	if admitted.releaseRanges, err = acquireParts(ctx, rangeParts...); err != nil {
-		admitted.releaseExchange()
+	var windows []*window
+	if !run.IsLocal() {
+		windows = append(windows, run.stream.window)
 	}
-	return admitted, err
+	// The other jobs have the lowest priority, so they must not hold a window of the group.
+	if run.IsLocal() || run.Kind == planner.Rebuild {
+		windows = append(windows, s.rebuildWindow)
+	} else if run.Kind == planner.Check && run.FollowsRebuild {
+		windows = append(windows, s.verificationWindow)
+	}
+	admitted := admission{rangeBytes: ranges.ByteCount}
+	jobCharge := s.getCharge(run, ranges)
+	for _, selected := range windows {
+		charge := jobCharge
+		if selected == run.stream.window {
+			charge = s.getStreamCharge(run, jobCharge, ranges.ByteCount)
+		}
+		lease, err := selected.acquireLease(ctx, charge)
+		if err != nil {
+			admitted.releaseAll()
+			return admission{}, err
+		}
+		admitted.leases = append(admitted.leases, lease)
+	}
+	return admitted, nil
 }

@@ -83,7 +83,8 @@ func (s *Scheduler) newPlanner(run *batchRun, current planner.RetryState) *plann
 	current.OmitsRelays = current.OmitsRelays || s.relayBackoff.isActive()
 	return &planner.Planner{
 		Config: s.options.Credentials.GetConfig(), ClusterMap: s.options.Catalog.GetCachedMap(), Ordinal: run.ordinal, RetryState: current,
-		FailedAt: s.suspects.getFailureTimes(s.options.Catalog.GetCachedMap()),
+		FailedAt: s.suspects.getFailureTimes(s.options.Catalog.GetCachedMap()), SlowServers: s.slowServers.listServers(time.Now()),
+		RoleSetCount: s.countRoleSets(run),
 	}
 }
 

@@ -3,7 +3,6 @@ package scheduler
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/tinmoor/coset/internal/repair"
@@ -14,8 +13,6 @@ import (
 const (
 	// A resource limits a job that has waited for it for at least its duration over bottleneckDivisor.
 	bottleneckDivisor = 4
-	// A shorter wait than minOutlierWait costs less than the connections of a replacement.
-	minOutlierWait = 500 * time.Millisecond
 	// bottleneckWindow is the time constant with which the tally forgets a job.
 	bottleneckWindow = 20 * time.Second
 	// unthrottledBottleneck describes the jobs that have not waited for a throttle.
@@ -26,23 +23,12 @@ const (
 type jobWait struct {
 	server topology.ServerID
 	repair.Wait
-	// secondDuration is the longest wait of the other participants.
-	secondDuration time.Duration
 }
 
 func (w *jobWait) observeWait(server topology.ServerID, wait repair.Wait) {
-	if server != w.server {
-		w.secondDuration = max(w.secondDuration, min(w.Duration, wait.Duration))
-	}
 	if wait.Duration > w.Duration {
 		w.server, w.Wait = server, wait
 	}
-}
-
-// isOutlier reports whether the server, and no other participant, has delayed a job that could do without it.
-func (w *jobWait) isOutlier(plan *repair.Plan, jobDuration time.Duration) bool {
-	return w.Duration > max(minOutlierWait, jobDuration/2, 2*w.secondDuration) &&
-		!plan.IsLocal() && !slices.Contains(plan.Targets, w.server)
 }
 
 func (w *jobWait) describeResource(config *topology.Config, jobDuration time.Duration) string {

@@ -37,16 +37,11 @@ func TestRebuildIsLateOnlyBehindItsDeadline(t *testing.T) {
 
 func TestLongestWaitNamesTheBottleneck(t *testing.T) {
 	config, dealer, helper := identitytest.NewConfig(5), topology.ServerID{Group: 2, Slot: 3}, topology.ServerID{Group: 1}
-	plan := &repair.Plan{Helpers: []topology.ServerID{helper}, Targets: []topology.ServerID{{}}}
 	var longest jobWait
 	longest.observeWait(helper, repair.Wait{Resource: throttle.Link, Group: 4, Duration: time.Second})
 	require.Equal(t, "the link from z1 to z4", longest.describeResource(config, 2*time.Second))
 	require.Equal(t, unthrottledBottleneck, longest.describeResource(config, time.Minute))
-	require.False(t, longest.isOutlier(plan, time.Minute))
 
 	longest.observeWait(dealer, repair.Wait{Resource: throttle.Host, Duration: 3 * time.Second})
 	require.Equal(t, "the cores or the network interface of g02s03", longest.describeResource(config, 4*time.Second))
-	require.True(t, longest.isOutlier(plan, 4*time.Second))
-	longest.observeWait(helper, repair.Wait{Resource: throttle.Host, Duration: 2 * time.Second})
-	require.False(t, longest.isOutlier(plan, 4*time.Second), "another participant has waited almost as long")
 }

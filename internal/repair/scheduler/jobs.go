@@ -34,6 +34,8 @@ type stream struct {
 	window *window
 	// jobCount is the rotation of the next job.
 	jobCount int
+	// rebuiltBytes sums those of all targets since the window was last idle.
+	rebuiltBytes int64
 	// variation is that of the last job that succeeded after a failure, so that later ones avoid the same servers.
 	variation uint64
 	crashes   crashWindow
@@ -87,13 +89,16 @@ func (s *Scheduler) newBatchRun(ctx context.Context, batch *planner.Batch, r *ro
 		maps.DeleteFunc(s.streams, func(key streamKey, _ *stream) bool { return clusterMap.FindPlacement(key.placement) == nil })
 		key := streamKey{batch.Placement, batch.Kind}
 		if s.streams[key] == nil {
-			fraction := streamFraction
+			fraction := rebuildFraction
 			if batch.Kind == planner.Check {
 				fraction = checkFraction
 			}
 			s.streams[key] = &stream{window: newWindow(s.options.MemoryLimit, fraction)}
 		}
 		run.stream = s.streams[key]
+		if run.stream.window.isIdle() {
+			run.stream.rebuiltBytes = 0
+		}
 		if batch.IsLocal() && time.Since(s.lastReplacementTime) < localMismatchDuration {
 			run.retryState.MismatchCount = 1
 		}
@@ -191,7 +196,7 @@ func (s *Scheduler) startJob(run *batchRun) bool {
 		ctx = run.parentContext
 	}
 	var job *repair.Job
-	admitted, err := s.admitJob(ctx, first, all.ByteCount)
+	admitted, err := s.admitJob(ctx, first, all)
 	if err == nil {
 		if job, err = s.planJob(first, all, &jobState{RetryState: s.getRetryState(first)}); err != nil {
 			admitted.releaseAll()
@@ -235,7 +240,7 @@ func (s *Scheduler) runPart(part jobPart, job *repair.Job, admitted admission) {
 	defer run.jobs.Done()
 	for splitter := planner.NewJobSplitter(part.ranges); !splitter.IsEmpty(); {
 		ranges, _ := planner.TakeJob(s.getJobBytes(run), splitter)
-		admitted, err := s.admitJob(run.ctx, run, ranges.ByteCount)
+		admitted, err := s.admitJob(run.ctx, run, ranges)
 		if err != nil {
 			run.cancel(err)
 			return
@@ -255,7 +260,13 @@ func (s *Scheduler) finishPart(part jobPart, err error) {
 	case run.targetIndexes.Subtract(s.getTrialTargets(run.round.failureCount)).IsEmpty():
 		s.recordTrialJob()
 	default:
-		s.withLock(func() { run.stream.crashes.rebuiltBytes += part.ranges.ByteCount })
-		s.recordJob(run.round, part.ranges.ByteCount*int64(len(run.Targets)))
+		rebuiltBytes := part.ranges.ByteCount * int64(len(run.Targets))
+		s.withLock(func() {
+			run.stream.crashes.rebuiltBytes += part.ranges.ByteCount
+			if !run.IsLocal() {
+				run.stream.rebuiltBytes += rebuiltBytes
+			}
+		})
+		s.recordJob(run.round, rebuiltBytes)
 	}
 }

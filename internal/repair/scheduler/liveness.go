@@ -37,13 +37,24 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted ad
 		s.recordBottleneck(longest.describeResource(s.options.Credentials.GetConfig(), time.Since(start)), time.Since(recordedAt))
 		recordedAt = time.Now()
 	}
-	err := repair.Coordinator{Client: s.options.Client, ObserveExchangeEnd: admitted.releaseExchange, ObserveWait: func(server topology.ServerID, wait repair.Wait) {
+	var steps []reportedStep
+	coordinator := repair.Coordinator{Client: s.options.Client}
+	coordinator.ObserveExchangeEnd = func() { admitted.releaseExchange(allServers) }
+	coordinator.ObserveStep = func(server topology.ServerID, step repair.Step) {
+		steps = append(steps, reportedStep{server, step})
+		admitted.releaseExchange(server)
+	}
+	coordinator.ObserveWait = func(server topology.ServerID, wait repair.Wait) {
 		// On a slow link one job takes minutes, and the dealers report long before it ends.
 		if longest.observeWait(server, wait); time.Since(recordedAt) > time.Second {
 			recordBottleneck()
 		}
-	}}.RunJob(attemptContext, job)
+	}
+	err := coordinator.RunJob(attemptContext, job)
 	duration := time.Since(start)
+	if err != nil {
+		admitted.restoreExchange()
+	}
 	if cause, isCancelled := errors.AsType[*repair.JobError](context.Cause(attemptContext)); err != nil && isCancelled && ctx.Err() == nil {
 		err = cause
 	}
@@ -53,8 +64,8 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted ad
 	}
 	if err == nil {
 		recordBottleneck()
-		if longest.isOutlier(&job.Plan, duration) {
-			s.suspects.addServer(longest.server)
+		if server, stepDuration := findSlowServer(&job.Plan, steps); stepDuration > 0 {
+			s.slowServers.addServer(time.Now(), server, stepDuration)
 		}
 	}
 	return err

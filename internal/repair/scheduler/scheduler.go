@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/membership"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
 	"github.com/tinmoor/coset/internal/wait"
@@ -66,13 +67,14 @@ type Scheduler struct {
 	group   topology.GroupID
 	zone    int
 	updates chan struct{}
-	// exchangeWindow and rangeWindow hold the rebuild jobs of all placements, and verificationWindow the checks that follow them.
-	exchangeWindow, rangeWindow, verificationWindow *window
+	// rebuildWindow holds the rebuild jobs of all placements, and verificationWindow the checks that follow them.
+	rebuildWindow, verificationWindow *window
 	// localTurn is held while one local job is built and admitted, so that they start in the order of the disks.
 	localTurn chan struct{}
 	// lagStartTimes holds, by sequence, when an extent was first found with an open share that is too short.
 	lagStartTimes *lru.Cache[uint64, time.Time]
 	suspects      suspects
+	slowServers   slowServers
 	relayBackoff  relayBackoff
 	// connectingCount counts the running calls of openConnections.
 	connectingCount atomic.Int32
@@ -112,12 +114,12 @@ func New(options Options) *Scheduler {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.FullSurveyInterval = cmp.Or(options.FullSurveyInterval, defaultFullSurveyInterval)
 	options.Deadline = cmp.Or(options.Deadline, DefaultDeadline)
+	options.MemoryLimit = cmp.Or(options.MemoryLimit, repair.DefaultMemoryLimit)
 	self := options.Credentials.GetSelf()
-	options.MemoryLimit = selectMemoryLimit(options.Credentials.GetConfig(), self.Server, options.MemoryLimit)
 	lagStartTimes, _ := lru.New[uint64, time.Time](maxLaggingExtentCount) // It fails only for a length below 1.
 	return &Scheduler{
 		options: options, group: self.Server.Group, zone: self.Zone, updates: make(chan struct{}, 1),
-		exchangeWindow: newWindow(options.MemoryLimit, exchangeFraction), rangeWindow: newWindow(options.MemoryLimit, rangeFraction),
+		rebuildWindow:      newWindow(options.MemoryLimit, rebuildFraction),
 		verificationWindow: newWindow(options.MemoryLimit, checkFraction),
 		localTurn:          make(chan struct{}, 1), lagStartTimes: lagStartTimes, streams: map[streamKey]*stream{},
 	}

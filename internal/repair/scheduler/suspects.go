@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// suspicionDuration is how long a server that has failed or delayed a job is the last choice for a role.
+	// suspicionDuration is how long a server that has failed a job is the last choice for a role.
 	suspicionDuration = 30 * time.Second
 	// firstCrashDuration replaces that after a single crash, if the server is up again. Each suspect costs a global job a lane.
 	firstCrashDuration = 2 * time.Second
