@@ -179,17 +179,26 @@ func (r *roleAssigner) removeSlowMembers(members []topology.ServerID, maxLaneCou
 	return members
 }
 
+// isSlowGroup reports whether several servers of group are slow. Their cause, such as a switch, is then likely to slow the others too.
+func (r *roleAssigner) isSlowGroup(group topology.GroupID) bool {
+	return len(listGroupMembers(r.SlowServers, group)) > 1
+}
+
 // listOutsideDealers returns the possible dealers of a local job in the zone's other groups, with the trunk guarantee one of each.
 // It returns none after a mismatch, which such a dealer could have caused, and none if several groups have failed.
 func (r *roleAssigner) listOutsideDealers() []topology.ServerID {
 	own := r.config.FindGroup(r.plan.Targets[0].Group)
 	suspectGroups, suspectCount := listGroups(r.Suspects), 0
+	// The dealers of one group of a small zone are worth many lanes.
+	maxSparedGroupCount, slowCount := len(r.config.ListZoneGroups(own.Zone))/4, 0
 	var candidates [][]topology.ServerID
 	for _, group := range r.config.ListZoneGroups(own.Zone) {
 		switch servers := r.listCandidates(group); {
 		case group == own.ID:
 		case slices.Contains(suspectGroups, group):
 			suspectCount++
+		case r.isSlowGroup(group) && slowCount < maxSparedGroupCount:
+			slowCount++
 		case r.config.TrunkGuarantee:
 			candidates = append(candidates, servers[:min(1, len(servers))])
 		default:

@@ -43,20 +43,22 @@ func (r *roleAssigner) assignGlobalRoles() bool {
 }
 
 // listZoneCandidates returns the possible dealers and collectors of each zone, the targets' zone first. Each list has one server
-// of each group before a second of any, and ends with the helping groups.
+// of each group before a second of any, and ends with the slow groups and the helping ones.
 func (r *roleAssigner) listZoneCandidates() (zones [][]topology.ServerID) {
 	helpingGroups := listGroups(r.plan.Helpers)
 	firstZone := r.config.FindGroup(slices.Concat(r.plan.Targets, r.plan.Helpers)[0].Group).Zone
 	for step := range r.config.Shape.ZoneCount {
-		var helping, others [][]topology.ServerID
+		var helping, slow, others [][]topology.ServerID
 		for _, group := range rotateOrShuffle(r.config.ListZoneGroups((firstZone+step)%r.config.Shape.ZoneCount), r.Ordinal, r.random) {
 			if servers := r.listCandidates(group); slices.Contains(helpingGroups, group) {
 				helping = append(helping, servers)
+			} else if r.isSlowGroup(group) {
+				slow = append(slow, servers)
 			} else {
 				others = append(others, servers)
 			}
 		}
-		zones = append(zones, slices.Concat(interleave(others), interleave(helping)))
+		zones = append(zones, slices.Concat(interleave(others), interleave(slow), interleave(helping)))
 	}
 	return zones
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,7 +96,7 @@ func (p *pacer) openConnection(ctx context.Context, peer topology.ServerID) erro
 	return err
 }
 
-// sendFragments sends body to peer in consecutive fragments of the sizes that the throttle admits, each in the message that
+// sendFragments sends body to peer in consecutive fragments, as the throttle admits them, each in the message that
 // newMessage returns, and waits until all have been accepted. The transport keeps their order.
 func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body []byte, hasOtherSenders bool,
 	newMessage func(offset int, fragment []byte) transport.Message) error {
@@ -107,22 +108,28 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 	// The transport borrows body until every call is done.
 	var pending sync.WaitGroup
 	for offset := 0; offset < len(body); {
-		byteCount := min(len(body)-offset, maxFragmentBytes)
-		permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Send, Peer: peer, ByteCount: byteCount, HasOtherSenders: hasOtherSenders})
+		permit, err := p.admitWork(ctx, throttle.Work{Kind: throttle.Send, Peer: peer, ByteCount: len(body) - offset, HasOtherSenders: hasOtherSenders})
 		if err != nil {
 			cancel(err)
 			break
 		}
-		pending.Add(1)
-		p.client.Go(ctx, peer, &transport.Call{Request: newMessage(offset, body[offset:][:permit.ByteCount]), OnDone: func(call *transport.Call) {
-			defer pending.Done()
-			permit.Finish(call.Err)
-			call.Response.Body.Release()
-			if call.Err != nil {
-				cancel(call.Err)
-			}
-		}}, nil)
-		if offset += permit.ByteCount; permit.IsSerial {
+		var unacknowledgedBytes atomic.Int64
+		unacknowledgedBytes.Store(int64(permit.ByteCount))
+		for fragment := range slices.Chunk(body[offset:][:permit.ByteCount], maxFragmentBytes) {
+			pending.Add(1)
+			p.client.Go(ctx, peer, &transport.Call{Request: newMessage(offset, fragment), OnDone: func(call *transport.Call) {
+				defer pending.Done()
+				call.Response.Body.Release()
+				if call.Err != nil {
+					cancel(call.Err)
+				}
+				if unacknowledgedBytes.Add(-int64(len(fragment))) == 0 {
+					permit.Finish(context.Cause(ctx))
+				}
+			}}, nil)
+			offset += len(fragment)
+		}
+		if permit.IsSerial {
 			pending.Wait()
 		}
 	}
