@@ -126,9 +126,10 @@ func (s *fileSystem) listWrittenKeys(prefix string, cursor coset.Cursor) (map[st
 			return nil, refusal{syscall.EAGAIN, "the changes during the listing are unknown, so renamed files may be omitted; list the directory again"}
 		}
 		for _, change := range page.Changes {
-			if change.Kind == coset.ChangeWrite {
+			switch change.Kind {
+			case coset.ChangeWrite:
 				sizes[change.Key] = change.Size
-			} else if change.Kind == coset.ChangeDelete {
+			case coset.ChangeDelete:
 				delete(sizes, change.Key)
 			}
 		}

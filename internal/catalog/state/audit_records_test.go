@@ -65,3 +65,22 @@ func TestQueryByTimeFindsRecordsBeforeLateOnes(t *testing.T) {
 		require.Len(t, h.ListAuditRecords(&catalog.AuditQuery{Since: now}).Records, 1, "format %d", formatVersion)
 	}
 }
+
+func TestAuditLogIgnoresThePreviousGrantsThatALimitedKeyClaims(t *testing.T) {
+	h := newHarness(t)
+	key, _, err := identity.GenerateKey()
+	require.NoError(t, err)
+	peer := identity.NewClientPeer("visitor", identity.Grants{testBucket: identity.Read})
+	peer.PreviousGrants = peer.Grants
+	peer.Serial = 1
+	peer.NotAfter = time.Now().Add(time.Hour)
+	authority := identity.NewLimitedAuthority(key)
+	encoded, err := authority.IssueCertificate(peer, authority.GetPublicKey())
+	require.NoError(t, err)
+	certificates := []catalog.PublishedCertificate{{Subject: peer.GetSubject(), Serial: peer.Serial, PEM: encoded}}
+	h.requireCode(errcode.OK, catalog.Mutation{PublishCertificates: &certificates})
+	records := h.ListAuditRecords(new(catalog.AuditQuery)).Records
+	index := slices.IndexFunc(records, func(record catalog.AuditRecord) bool { return record.Action == catalog.AuditSetGrants })
+	require.NotEqual(t, -1, index, "the audit log has no record of the grants")
+	require.Contains(t, records[index].Detail, "added=genomes:read ")
+}

@@ -47,6 +47,10 @@ func (t *Rules) auditGrantChange(previous, next *identity.Peer) {
 		return
 	}
 	earlier := next.PreviousGrants
+	// The holder of a limited key could hide a new grant by claiming that the lab had it before.
+	if next.HasLimitedIssuer() && t.HasFormat6() {
+		earlier = nil
+	}
 	if previous != nil && !previous.IsSerialRevoked(t.Config) {
 		earlier = previous.Grants
 	}
