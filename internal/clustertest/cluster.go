@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -91,6 +92,13 @@ func Start(test testing.TB, options Options) *Cluster {
 	ctx, cancel := context.WithTimeout(test.Context(), startTimeout)
 	defer cancel()
 	require.NoError(test, c.Session.Catalog.CreateBucket(ctx, Bucket, false))
+	// A follower refuses queries until it has the state and a lease. A test's options may keep one from ever serving.
+	PollUntil(firstLeaseTimeout, func() bool {
+		return !slices.ContainsFunc(c.config.InitialVoters, func(voter topology.ServerID) bool {
+			running := c.GetServer(voter)
+			return running != nil && !running.CatalogService.IsServing()
+		})
+	})
 	return c
 }
 

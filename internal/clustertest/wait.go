@@ -18,6 +18,8 @@ const (
 	// The interval between two checks of a condition doubles from minPollInterval to maxPollInterval.
 	minPollInterval = 10 * time.Millisecond
 	maxPollInterval = 500 * time.Millisecond
+	// firstLeaseTimeout bounds the wait of Start for the voters' leases.
+	firstLeaseTimeout = 5 * time.Second
 )
 
 // PollUntil reports whether condition becomes true within timeout.

@@ -24,6 +24,9 @@ func (s *Service) GetLocalStatus() (status catalog.Status) {
 	return status
 }
 
+// IsServing reports whether this voter has the catalog's state and a lease, without which it refuses queries.
+func (s *Service) IsServing() bool { return s.checkServing() == nil }
+
 // GetLeaderMap returns the current map on the leader, and nil on any other server.
 func (s *Service) GetLeaderMap() *topology.Map {
 	if s.controller.Load() == nil {
