@@ -11,6 +11,8 @@ const (
 	repairMemoryLimit = 14
 	repairReserve     = 2
 	memoryUnitCount   = 16
+	// A connection may use the limit of its class over connectionMemoryDivisor.
+	connectionMemoryDivisor = 4
 )
 
 // memoryClass selects the limit of a request.
@@ -54,11 +56,18 @@ func (s *Server) chargeMemory(size int64, class memoryClass) (totalSize, limit i
 	return s.requestMemory.Add(size), limit
 }
 
-// reserveMemory charges size bytes to the connection and the server. A connection may use a quarter of the limit.
+// IsConnectionAlmostFull reports whether the requests of this Interactive one's connection hold over three quarters of what a lab's
+// connection may. A handler that then waited for long could make the server refuse all further requests of the connection.
+func (r *Request) IsConnectionAlmostFull() bool {
+	connectionLimit := r.connection.server.options.MaxRequestMemory / memoryUnitCount * labMemoryLimit / connectionMemoryDivisor
+	return r.connection.requestMemory.Load() > connectionLimit*3/4
+}
+
+// reserveMemory charges size bytes to the connection and the server.
 func (c *serverConnection) reserveMemory(size int64, priority Priority) error {
 	connectionSize := c.requestMemory.Add(size)
 	totalSize, limit := c.server.chargeMemory(size, c.getMemoryClass(priority))
-	if connectionSize > limit/4 || totalSize > limit {
+	if connectionSize > limit/connectionMemoryDivisor || totalSize > limit {
 		c.releaseMemory(size, priority)
 		c.server.refusalCount.Add(1)
 		return errOverloaded

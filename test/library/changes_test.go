@@ -188,6 +188,32 @@ func TestWatchesBeyondTheMemoryOfTheVotersAreOnlyDelayed(t *testing.T) {
 	})
 }
 
+func TestWatchesLeaveMemoryForTheOtherRequestsOfTheirConnection(t *testing.T) {
+	t.Parallel()
+	// The memory of one connection holds about half of watchCount. maxDelay is the longest pause of a watch without a slot.
+	const memoryLimit, watchCount, maxDelay = 16 << 20, 200, 15 * time.Second
+	options := clustertest.Options{ConfigureServer: func(_ topology.ServerID, settings *config.Server, _ *server.Options) {
+		settings.MemoryLimit = memoryLimit
+	}}
+	clustertest.Run(t, options, func(t *testing.T, cluster *clustertest.Cluster) {
+		writer := openClient(t, cluster, coset.Options{})
+		client := openClient(t, cluster, coset.Options{})
+		cursor := listChanges(t, client, bucket, "", "").Next
+		var streams []<-chan coset.Change
+		for range watchCount {
+			changes, stop := startWatcher(t, client, "watched/", cursor)
+			defer stop()
+			streams = append(streams, changes)
+			time.Sleep(10 * time.Millisecond)
+		}
+		info := putData(t, writer, "watched/key", []byte("data"))
+		time.Sleep(maxDelay)
+		for _, changes := range streams {
+			requireNextChange(t, changes, info, time.Second)
+		}
+	})
+}
+
 // BenchmarkWatchers measures the time from the acknowledgement of a write to its arrival at each watcher, in real time, and the
 // leader's traffic. Each watcher is a client of its own. The writes are 200 ms apart.
 func BenchmarkWatchers(b *testing.B) {

@@ -6,6 +6,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
+	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
@@ -65,6 +67,9 @@ func newReplyHandler[Request, Value any](s *Service, entry entryQueues, endpoint
 		}
 		if person != "" {
 			ctx = catalog.WithPerson(ctx, person)
+		}
+		if endpoint.Method == changelog.AwaitEndpoint.Method && request.IsConnectionAlmostFull() {
+			ctx = changefeed.WithoutWaiting(ctx)
 		}
 		return serve(catalog.WithCallID(ctx, id), request)
 	}

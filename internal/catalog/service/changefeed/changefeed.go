@@ -89,9 +89,16 @@ func (f *Feed) WakeWaiters(buckets []string) {
 	}
 }
 
+type withoutWaitingKey struct{}
+
+// WithoutWaiting returns the context of a request that must get no waiter slot, because its connection needs the memory.
+func WithoutWaiting(ctx context.Context) context.Context {
+	return context.WithValue(ctx, withoutWaitingKey{}, true)
+}
+
 // AwaitChanges serves changelog.AwaitEndpoint. It checks the caller's grants again for every read.
 func (f *Feed) AwaitChanges(ctx context.Context, peer *identity.Peer, request changelog.Request) (*changelog.Page, error) {
-	if !f.waiters.tryAcquire(peer.Name) {
+	if ctx.Value(withoutWaitingKey{}) != nil || !f.waiters.tryAcquire(peer.Name) {
 		return f.pollChanges(ctx, peer, &request)
 	}
 	defer f.waiters.release(peer.Name)
@@ -124,7 +131,7 @@ func (f *Feed) pollChanges(ctx context.Context, peer *identity.Peer, request *ch
 	defer release()
 	page, err := f.readAuditedPage(ctx, peer, request)
 	if err == nil && page.IsEmpty() {
-		return nil, errcode.New(errcode.Overloaded, "the %d slots for watches at this voter are taken; raise its memory_limit", f.waiters.slotCount)
+		return nil, errcode.New(errcode.Overloaded, "the %d slots for watches at this voter, or this connection's part of them, are taken; raise its memory_limit", f.waiters.slotCount)
 	}
 	return page, err
 }
