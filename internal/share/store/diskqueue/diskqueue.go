@@ -5,6 +5,7 @@ package diskqueue
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,10 +20,12 @@ const (
 	targetBacklog              = 30 * time.Millisecond
 	minSlotCount, maxSlotCount = 4, 256
 
-	// A read may wait for maxBurstWait. Once there have been waiters for that long, an interactive one may wait for maxOverloadWait only.
+	// A read may wait for maxBurstWait. Once there have been waiters for that long, an interactive one may wait for maxOverloadWait only,
+	// or for maxSelectedWait if its rank is one that the disks can serve. Its refusal would waste the work of all the other disks.
 	// The callers of bulk reads have windows, which a longer wait closes.
 	maxBurstWait    = time.Second
 	maxOverloadWait = 80 * time.Millisecond
+	maxSelectedWait = 160 * time.Millisecond
 	maxBulkWait     = 5 * time.Second
 	// maxSyncWait is longer than any client waits. A refused sync would close its extent.
 	maxSyncWait = time.Hour
@@ -83,20 +86,14 @@ func New(getServiceTime func() time.Duration) *Queue {
 // or at once if the operation would wait too long. Otherwise the caller must call release. readID is the same on all servers of one read.
 func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byte) (release func(), err error) {
 	var releaseSlot func()
-	if class == InteractiveRead {
-		q.addInteractiveWaiter(+1)
-		defer q.addInteractiveWaiter(-1)
-	}
-	switch congestedFor := q.addClient(+1); {
-	case class == Sync:
+	congestedFor := q.addClient(+1)
+	switch class {
+	case Sync:
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxSyncWait)
-	case class == BulkRead:
+	case BulkRead:
 		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBulkWait)
-	case congestedFor < maxBurstWait && !q.ranker.hasRecentRefusal():
-		releaseSlot, err = q.slots.Acquire(ctx, lab, maxBurstWait)
-	default:
-		releaseSlot, err = q.slots.AcquireByRank(ctx, lab, q.ranker.getRank(lab, readID), maxOverloadWait)
-		q.ranker.recordResult(lab, err == nil)
+	case InteractiveRead:
+		releaseSlot, err = q.acquireInteractiveSlot(ctx, lab, readID, congestedFor)
 	}
 	if err != nil {
 		q.addClient(-1)
@@ -108,6 +105,33 @@ func (q *Queue) Admit(ctx context.Context, lab string, class Class, readID []byt
 		releaseSlot()
 		q.addClient(-1)
 	}, nil
+}
+
+func (q *Queue) acquireInteractiveSlot(ctx context.Context, lab string, readID []byte, congestedFor time.Duration) (release func(), err error) {
+	q.addInteractiveWaiter(+1)
+	defer q.addInteractiveWaiter(-1)
+	if congestedFor < maxBurstWait && !q.ranker.hasRecentRefusal() {
+		if congestedFor == 0 {
+			q.ranker.resetThreshold()
+		}
+		release, err = q.slots.Acquire(ctx, lab, maxBurstWait)
+	} else {
+		rank := q.ranker.getRank(lab, readID)
+		threshold := q.ranker.getThreshold()
+		maxWait := maxOverloadWait
+		if rank < threshold+thresholdMargin {
+			maxWait = maxSelectedWait
+		}
+		if rank < threshold {
+			// These reads run in the order of their arrival, for each level of usage. In the order of their ranks, the last of them
+			// would wait for all that arrive later, and each disk would refuse other ones.
+			rank = math.Floor(rank)
+		}
+		release, err = q.slots.AcquireByRank(ctx, lab, rank, maxWait)
+		q.ranker.recordResult(lab, err == nil)
+	}
+	q.ranker.recordSample(lab, err == nil)
+	return release, err
 }
 
 // Bypass counts an operation that does not wait, because it is the only one of its kind and serves many clients.

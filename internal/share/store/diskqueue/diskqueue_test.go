@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/wait"
 )
@@ -79,8 +78,8 @@ func TestOverloadSparesOtherLabsTheVotersLogAndRepair(t *testing.T) {
 		busy := disk.sendReads(t, "busy", serviceTime+time.Millisecond, 2*time.Second)
 		require.Positive(t, busy.servedCount)
 		require.Positive(t, busy.refusedCount)
-		require.LessOrEqual(t, busy.maxLatency, maxOverloadWait+(minSlotCount+1)*serviceTime)
-		require.LessOrEqual(t, busy.maxRefusalTime, maxOverloadWait)
+		require.LessOrEqual(t, busy.maxLatency, maxSelectedWait+(minSlotCount+1)*serviceTime)
+		require.LessOrEqual(t, busy.maxRefusalTime, maxSelectedWait)
 		require.Zero(t, disk.sendReads(t, "quiet", 5*serviceTime, 2*time.Second).refusedCount)
 
 		start := time.Now()
@@ -100,12 +99,7 @@ func TestOverloadSparesOtherLabsTheVotersLogAndRepair(t *testing.T) {
 
 // Each read needs 8 of 16 disks and has its own lab, so neither the turns nor a client's limit help.
 func TestOverloadedDisksRefuseTheSameReads(t *testing.T) {
-	require.Greater(t, measureOverloadGoodput(t), 2.0/3, "without ranks, a fifth of the capacity")
-}
-
-func TestKnownBugOverloadedDisksLoseGoodput(t *testing.T) {
-	goodput := measureOverloadGoodput(t)
-	knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Greater(t, goodput, 0.85) })
+	require.Greater(t, measureOverloadGoodput(t), 0.85, "without ranks a fifth of the capacity, and without the threshold three quarters")
 }
 
 // measureOverloadGoodput offers twice the capacity of some disks, and returns the fraction of it that completes reads.
