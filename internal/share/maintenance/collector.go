@@ -95,6 +95,8 @@ func (c *Collector) Run(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { c.runCheckpoints(ctx) })
 	tasks.Go(func() { c.runCompactions(ctx) })
+	tasks.Go(func() { c.Store.CacheKeyBlocks(ctx, c.Store.ListIndexedFileIDs()) })
+	tasks.Go(func() { c.cacheAddedKeyBlocks(ctx) })
 	tasks.Go(func() { c.runComparisons(ctx) })
 	c.loadDeadLogState()
 	c.sweep.saved = store.LoadState[sweepState](c.Store, sweepStateName)

@@ -29,6 +29,13 @@ func (c *Collector) runCheckpoints(ctx context.Context) {
 	}
 }
 
+// cacheAddedKeyBlocks reads the key block of each new extent while that is still in the page cache.
+func (c *Collector) cacheAddedKeyBlocks(ctx context.Context) {
+	for wait.Sleep(ctx, checkpointInterval) == nil {
+		c.Store.CacheKeyBlocks(ctx, c.Store.TakeAddedExtentIDs())
+	}
+}
+
 func (c *Collector) runCompactions(ctx context.Context) {
 	for wait.SleepUntilSignal(ctx, compactionInterval, c.compactionSignal) == nil {
 		c.runOnWorkingDisk("compact the share logs", c.Store.Compact)

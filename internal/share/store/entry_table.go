@@ -9,6 +9,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/byterange"
 	"github.com/tinmoor/coset/internal/share/store/index"
+	"github.com/tinmoor/coset/internal/share/store/readcache"
 )
 
 const (
@@ -31,6 +32,8 @@ type entryTable struct {
 	totals       index.Counts
 	// newIDs holds the shares stored since the last TakeNewIDs.
 	newIDs []segment.ID
+	// addedExtentIDs holds the extents that were indexed in memory since the last TakeAddedExtentIDs.
+	addedExtentIDs []segment.ID
 
 	// unrecordedLog is the log of the entries without a record. It has no file, and is not in logs.
 	unrecordedLog *logFile
@@ -54,6 +57,7 @@ func (t *entryTable) countEntry(entry *entry, sign int64) {
 func (t *entryTable) addRecord(added *record) {
 	t.entries[added.id] = added.entry
 	t.countEntry(&added.entry, +1)
+	t.addExtentID(added)
 	if log := added.entry.log; !log.isSealed {
 		log.ids = append(log.ids, added.id)
 	}
@@ -76,6 +80,23 @@ func (t *entryTable) addUnrecorded(added record) {
 	added.entry.log, added.entry.recordOffset = t.unrecordedLog, t.unrecordedCount
 	t.entries[added.id] = added.entry
 	t.countEntry(&added.entry, +1)
+	t.addExtentID(&added)
+}
+
+// addExtentID needs entryMutex.
+func (t *entryTable) addExtentID(added *record) {
+	if added.entry.isExtent() && len(t.addedExtentIDs) < readcache.MaxKeyBlockCount {
+		t.addedExtentIDs = append(t.addedExtentIDs, added.id)
+	}
+}
+
+// TakeAddedExtentIDs returns the extents that were stored, or that Open found outside the index on disk, since the last call.
+func (t *entryTable) TakeAddedExtentIDs() []segment.ID {
+	t.entryMutex.Lock()
+	defer t.entryMutex.Unlock()
+	ids := t.addedExtentIDs
+	t.addedExtentIDs = nil
+	return ids
 }
 
 // growUnrecorded raises the length of an open extent's share, and returns false if that has been erased.

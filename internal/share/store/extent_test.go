@@ -558,3 +558,36 @@ func TestFormat4Opens(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyBlocksAreCachedBeforeTheFirstRead(t *testing.T) {
+	fs := vfs.NewMem()
+	store := openStore(t, fs)
+	intact, corrupt := newExtentShare(1, 4), newExtentShare(2, 4)
+	for _, share := range []testShare{intact, corrupt} {
+		share.requireAppended(t, store, 0, 4)
+		store.CloseExtent(share.id)
+	}
+	flipBit(t, fs, store.getPath(shareNameFormat, getEntry(t, store, corrupt.id).fileNumber), getFileShareOffset(true))
+	cacheAndCheck := func(ids []segment.ID) {
+		store.CacheKeyBlocks(t.Context(), ids)
+		keyBlock := make([]byte, segment.KeyBlockSize)
+		require.False(t, store.keyBlocks.HasBlock(getEntry(t, store, corrupt.id).fileNumber))
+		require.True(t, store.keyBlocks.Copy(getEntry(t, store, intact.id).fileNumber, keyBlock))
+		require.Equal(t, intact.data[:segment.KeyBlockSize], keyBlock)
+	}
+	cacheAndCheck(store.TakeAddedExtentIDs())
+
+	require.NoError(t, store.Close())
+	store = openStore(t, fs)
+	cacheAndCheck(store.TakeAddedExtentIDs())
+
+	sealAllLogs(t, store)
+	require.NoError(t, store.Close())
+	store = openStore(t, fs)
+	cacheAndCheck(store.ListIndexedFileIDs())
+
+	fileNumber := getEntry(t, store, intact.id).fileNumber
+	require.NoError(t, store.Delete(intact.id))
+	store.CacheKeyBlocks(t.Context(), []segment.ID{intact.id})
+	require.False(t, store.keyBlocks.HasBlock(fileNumber))
+}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/share/store/disk"
 	"github.com/tinmoor/coset/internal/share/store/keytable"
+	"github.com/tinmoor/coset/internal/share/store/readcache"
 )
 
 // A renewed share has its key blocks in the key table, and a blank one in its own bytes. Package share/generation combines the two.
@@ -170,4 +172,51 @@ func (s *Store) blankAtOffsets(file vfs.File, offsets ...int64) error {
 		}
 	}
 	return nil
+}
+
+// ListIndexedFileIDs returns the shares that have a file and are in the index on disk, but no more than CacheKeyBlocks can keep.
+func (s *Store) ListIndexedFileIDs() (ids []segment.ID) {
+	// A failure only leaves key blocks uncached.
+	_ = s.index.Load().VisitFiles(0, func(_ uint64, id segment.ID) bool {
+		ids = append(ids, id)
+		return len(ids) < readcache.MaxKeyBlockCount
+	})
+	return ids
+}
+
+// CacheKeyBlocks reads the key blocks of the extents among ids, as background work, until ctx ends. A client's first range of
+// such an extent then costs one read of the disk, and not two. It leaves each failure to the next read or the scrub.
+func (s *Store) CacheKeyBlocks(ctx context.Context, ids []segment.ID) {
+	for _, id := range ids {
+		if ctx.Err() != nil || s.CheckHealth() != nil {
+			return
+		}
+		stored, isStored, _ := s.findEntry(id)
+		if isStored && stored.isExtent() && !s.keyBlocks.HasBlock(stored.fileNumber) {
+			s.queue.Yield()
+			s.cacheKeyBlock(id)
+		}
+	}
+}
+
+// cacheKeyBlock holds maintenanceMutex, so that no erasure of the block comes between its read and its entry in the cache.
+func (s *Store) cacheKeyBlock(id segment.ID) {
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	stored, isStored, _ := s.findEntry(id)
+	if !isStored {
+		return
+	}
+	// The cache of descriptors is left to the files that clients read.
+	file, err := admitFile(s.fs.Open(s.getFilePath(stored.getFileKey())))
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	disk.DisableReadahead(file.Fd())
+	var keyBlock [segment.KeyBlockSize]byte
+	defer clear(keyBlock[:])
+	if readFull(file, keyBlock[:], stored.getShareOffset()) == nil && s.verifyRanges(id, &stored, []ReadRange{{0, keyBlock[:]}}) == nil {
+		s.keyBlocks.Add(stored.fileNumber, keyBlock)
+	}
 }

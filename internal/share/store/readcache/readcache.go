@@ -10,8 +10,8 @@ import (
 	"github.com/tinmoor/coset/internal/share/store/byterange"
 )
 
-// maxKeyBlockCount is about the number of extents on a full disk. They take 15 MB.
-const maxKeyBlockCount = 1 << 18
+// MaxKeyBlockCount is about the number of extents on a full disk. They take 15 MB.
+const MaxKeyBlockCount = 1 << 18
 
 // KeyBlocks caches the key blocks of extents by file number. A key block is far from most rows, and would cost a region query a second
 // seek, or a whole page of the page cache. It is safe for concurrent use, and the zero value is empty.
@@ -28,7 +28,7 @@ func (k *KeyBlocks) Add(fileNumber uint64, block [segment.KeyBlockSize]byte) {
 		k.blocks = map[uint64][segment.KeyBlockSize]byte{}
 	}
 	for evicted := range k.blocks {
-		if len(k.blocks) < maxKeyBlockCount {
+		if len(k.blocks) < MaxKeyBlockCount {
 			break
 		}
 		delete(k.blocks, evicted)
@@ -42,6 +42,14 @@ func (k *KeyBlocks) Copy(fileNumber uint64, destination []byte) bool {
 	defer k.mutex.RUnlock()
 	block, isCached := k.blocks[fileNumber]
 	copy(destination, block[:])
+	return isCached
+}
+
+// HasBlock reports whether the block of a file is cached.
+func (k *KeyBlocks) HasBlock(fileNumber uint64) bool {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	_, isCached := k.blocks[fileNumber]
 	return isCached
 }
 
