@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -67,5 +68,27 @@ func TestMessageAboveTheLimitOfTheTransportIsFragmented(t *testing.T) {
 		require.Len(t, job.Plan.Collectors, 1)
 		require.NoError(t, runJob(t, fleet, job))
 		require.NoError(t, fleet.CheckShares(plan.Targets, written))
+	})
+}
+
+func TestOnlyALateJobTakesTimeFromABusyDisk(t *testing.T) {
+	t.Parallel()
+	clustertest.RunBubble(t, func(t *testing.T) {
+		fleet := repairtest.NewFleet(t, repairtest.NewSmallConfig(5), repairtest.Options{})
+		plan := newGlobalPlan(fleet.Config)
+		measureJob := func(urgencyLevel int, isLate bool) time.Duration {
+			written := fleet.WriteSegment(plan.Dimension, shareLength, plan.Helpers)
+			defer fleet.Nodes[plan.Helpers[0]].Store.GetQueue().Bypass()()
+			job := newWholeShareJob(plan, written)
+			job.Priority.UrgencyLevel = urgencyLevel
+			job.IsLate = isLate
+			start := time.Now()
+			require.NoError(t, runJob(t, fleet, job))
+			duration := time.Since(start)
+			require.NoError(t, fleet.CheckShares(plan.Targets, written))
+			return duration
+		}
+		require.GreaterOrEqual(t, measureJob(1, false), 500*time.Millisecond, "a retry")
+		require.Less(t, measureJob(1, true), 250*time.Millisecond)
 	})
 }

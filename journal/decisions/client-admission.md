@@ -98,4 +98,4 @@ So the collapse is gone, but **90% of the goodput is not shown on cores**, and i
 - The limit is per client, not per placement. If most of a client's reads go to an overloaded placement, its other operations are refused too.
 - A small request that has been sent is not withdrawn when its caller goes.
 - A client that reads a file through the gateway in short ranges can get `SlowDown` for any of them.
-- No run had a repair beside the overload. The disk's queue guarantees it a quarter of the time, as before.
+- No run had a repair beside the overload. The disk's queue then gives it [two steps per second](disk-time.md).

@@ -11,6 +11,7 @@ Every request went to the kernel as it arrived.
 ## Design
 
 [The package's README](../../internal/share/README.md#the-disks-queue) has the rules. These are the reasons.
+[disk-time.md](disk-time.md) has since replaced repair's fixed quarter and the order of the lowest ranks.
 
 | Choice | Alternative, and why not |
 |---|---|

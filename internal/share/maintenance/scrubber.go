@@ -34,6 +34,8 @@ type scrubState struct {
 	ScrubbedAt, StartedAt time.Time
 	// LogNumber is the last log that the current pass has finished.
 	LogNumber uint64
+	// PausedDuration is the sum of the pauses that spread the current pass over its time.
+	PausedDuration time.Duration
 }
 
 // DiskScrubber verifies every share once per ScrubInterval. The store drops a corrupt share, which repair then rebuilds.
@@ -88,12 +90,11 @@ func (s *DiskScrubber) Run(ctx context.Context) {
 func (s *DiskScrubber) runPass(ctx context.Context, state *scrubState, duration time.Duration) error {
 	reader := s.store.NewBatchReader()
 	defer reader.DropDamaged()
-	var pausedDuration time.Duration
 	waitForRate := s.newPacer(ctx, duration, func(pause time.Duration) {
 		reader.DropDamaged()
 		// The pauses add up to duration, which is half the interval. The pass is late once all else has taken half of the rest.
-		reader.IsLate = time.Since(state.StartedAt)-pausedDuration > duration/2
-		pausedDuration += pause
+		reader.IsLate = time.Since(state.StartedAt)-state.PausedDuration > duration/2
+		state.PausedDuration += pause
 	})
 	for {
 		number, ids, err := s.store.ListNextLog(state.LogNumber)

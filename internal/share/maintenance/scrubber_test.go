@@ -86,12 +86,7 @@ func TestScrubOfManyDamagedSharesNeedsFewSyncs(t *testing.T) {
 			VerifyBlocks: func(segment.ID, int, int64, []byte) error { return verifyErr }})
 		require.NoError(t, err)
 		defer shares.Close()
-		for index := range uint64(shareCount) {
-			written := descriptor
-			written.UploadEpoch = 1 + index
-			_, err = shares.Write(written, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
-			require.NoError(t, err)
-		}
+		writeSmallShares(t, shares, shareCount)
 		verifyErr = errcode.ErrCorrupt
 		device.SetFault(memdisk.Fault{Operations: memdisk.Syncs, Delay: syncDelay})
 		start := time.Now()
@@ -102,4 +97,31 @@ func TestScrubOfManyDamagedSharesNeedsFewSyncs(t *testing.T) {
 		require.Equal(t, store.Usage{DamageCount: shareCount}, shares.GetUsage())
 		require.Less(t, time.Since(start), passDuration+30*syncDelay)
 	})
+}
+
+func TestScrubOfABusyDiskEndsWithinItsInterval(t *testing.T) {
+	// Without lateness, each share would wait for half a second.
+	const shareCount, interval = 400, 100 * time.Second
+	credentials := identitytest.NewCluster(t, identitytest.NewConfig(5)).NewServerCredentials(topology.ServerID{})
+	synctest.Test(t, func(t *testing.T) {
+		logger := slog.New(slog.DiscardHandler)
+		shares, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "/data/shares", Logger: logger,
+			VerifyBlocks: func(segment.ID, int, int64, []byte) error { return nil }})
+		require.NoError(t, err)
+		defer shares.Close()
+		writeSmallShares(t, shares, shareCount)
+		defer shares.GetQueue().Bypass()()
+		start := time.Now()
+		require.NoError(t, NewDiskScrubber(credentials, shares, logger).runPass(t.Context(), &scrubState{StartedAt: start}, interval/2))
+		require.Less(t, time.Since(start), interval)
+	})
+}
+
+func writeSmallShares(t *testing.T, shares *store.Store, shareCount uint64) {
+	for index := range shareCount {
+		written := descriptor
+		written.UploadEpoch = 1 + index
+		_, err := shares.Write(written, store.FromClient, 0, make([]byte, segment.KeyBlockSize), segment.KeyBlockSize)
+		require.NoError(t, err)
+	}
 }

@@ -1,0 +1,16 @@
+# Repair overloaded busy disks, and reads were refused
+
+**Found by** a tester (a model), on 75 machines with disks capped at 150 operations per second.
+
+**Symptom.** With the disks at 73% from cold ranges, one lost server raised the read p99 from about 90 ms to a second, and 12 of 2,885 reads were refused.
+
+**Cause.** Background work took 4 steps after each 80 ms without one, however far it was ahead of its deadline. On a capped disk it also emptied the token bucket.
+
+**Fix.** It takes what clients leave, and one step per 500 ms. Only late work takes a quarter, and not ahead of a waiting small read. The queue that steps have caused does not count
+toward an overload. [disk-time.md](../../decisions/disk-time.md) has the design.
+
+**Cost.** A rebuild beside clients at 70% is slower: 31 MB/s instead of 55 on modelled disks. A job has one more optional field. A coordinator of 0.5.0 does not set it.
+
+**What remains.** While small reads overload a disk without a pause, even a late rebuild gets only 2 MB/s of it.
+
+**Tests.** `background_test.go` in `diskqueue`, `TestOnlyALateJobTakesTimeFromABusyDisk`, `TestScrubOfABusyDiskEndsWithinItsInterval`.
