@@ -52,7 +52,17 @@ Whole servers on modelled hard disks, `go run ./test/benchmark/virtual -run 'Tes
 | 70% | A fixed quarter | 55 | 84; 122 ms |
 | | Idle time | 31 | 106; 127 ms |
 
-The calibration gave the second of each pair 4 more ranges per second.
+The calibration gave the second of each pair 4 more ranges per second. Later runs with 600 MB per server gave 87 MB/s with 61 and 73 ms at 30%, and 39 MB/s with 87 and 131 ms at 70%.
+
+On separate machines with a cap of 150 operations per second, one run, before the key blocks were cached at the start:
+
+| Ranges per second | Reads per second and disk | MB/s | p99: healthy; in the rebuild |
+|---|---|---|---|
+| 55 | 41 to 50 | 65 | 48; 71 ms |
+| 130 | 93 to 112 | 28 | 48; 88 ms, and no refusal |
+
+So the ratios of 1.2 and 1.5 are missed there. The run does not say whether the disks, the cores or the network add that latency. A voter's syncs do not pass the queue, which therefore sees
+them only as stalls. Requests above 1 MiB would save operations under the cap, but need large folios, which we expect only from the kernel's own readahead. That would bypass the queue, and was not built.
 
 ## Goodput
 
