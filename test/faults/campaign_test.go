@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset"
 	"github.com/tinmoor/coset/internal/admin/health"
@@ -34,6 +35,8 @@ import (
 const (
 	// Six workers use the library in each of the five zones, and six use S3.
 	workerCount = 36
+	// finalReaderCount is the number of concurrent reads in readAllKeys.
+	finalReaderCount = 16
 	// clientTimeout is shorter than many faults, so that refusals and unknown outcomes occur.
 	clientTimeout = 3 * time.Second
 )
@@ -197,16 +200,32 @@ func (c *campaign) finish() {
 	require.NoError(c.test, c.history.Check(c.GetDirectory()))
 	c.logEvent("read every key")
 	c.fetchStatus()
-	for _, key := range c.history.ListKeys() {
-		if err := c.inspector.readObject(c.test.Context(), key, 0, -1); err != nil {
-			c.reportViolation("%s is unreadable after the faults have ended: %v", key, err)
-			c.test.FailNow()
-		}
+	if err := c.readAllKeys(); err != nil {
+		c.reportViolation("%v", err)
+		c.test.FailNow()
 	}
 	require.NoError(c.test, c.history.Check(c.GetDirectory()))
 	c.checkKeptVersions()
 	c.waitForFullRedundancy()
 	c.waitUntil("every share passes verification", c.verifyAllShares)
+}
+
+// readAllKeys returns an error if a key of the history is unreadable.
+func (c *campaign) readAllKeys() error {
+	var readers errgroup.Group
+	keys := c.history.ListKeys()
+	for readerIndex := range finalReaderCount {
+		reader := &worker{workload: c.workload, index: workerCount + readerIndex, client: c.inspector.client}
+		readers.Go(func() error {
+			for index := readerIndex; index < len(keys); index += finalReaderCount {
+				if err := reader.readObject(c.test.Context(), keys[index], 0, -1); err != nil {
+					return fmt.Errorf("%s is unreadable after the faults have ended: %w", keys[index], err)
+				}
+			}
+			return nil
+		})
+	}
+	return readers.Wait()
 }
 
 // verifyAllShares makes every server check every live share. A damaged share fails the test at once, because

@@ -17,6 +17,8 @@ import (
 // TestMutations shows that the checks can fail. Each case removes one safeguard from the source, for one build only,
 // and requires the campaign to report a broken promise.
 func TestMutations(t *testing.T) {
+	t.Parallel()
+	var subtests []clusterTest
 	for name, testCase := range map[string]struct {
 		faults string
 		edit   overlay.Edit
@@ -26,11 +28,10 @@ func TestMutations(t *testing.T) {
 		"linearizable-lookup": {"partition:zone,partition:two-zones", mutation.LinearizableLookup},
 		"restart-gate":        {"stale-quorum:all", mutation.RestartGate},
 	} {
-		t.Run(name, func(t *testing.T) {
+		subtests = append(subtests, clusterTest{name, 5, func(t *testing.T) {
 			// A short run checks only that the edits still apply.
 			overlayPath := overlay.Write(t, testCase.edit)
 			requireLongRun(t)
-			t.Parallel()
 			command := exec.CommandContext(t.Context(), "go", "test", ".", "-count=1", "-run=TestCampaign", "-long", "-seeds=1", "-no-clock-jumps", "-faults="+testCase.faults)
 			// GOFLAGS carries the overlay to the builds of the servers and the gateway too.
 			command.Env = append(os.Environ(), "GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlayPath, "TMPDIR="+t.TempDir())
@@ -38,6 +39,7 @@ func TestMutations(t *testing.T) {
 			t.Logf("%s", output[:min(len(output), 4000)])
 			require.Error(t, err)
 			require.Contains(t, string(output), history.ErrViolation.Error())
-		})
+		}})
 	}
+	runClusterTests(t, subtests)
 }

@@ -67,6 +67,17 @@ func parseSeeds(t *testing.T) (seeds []uint64) {
 	return seeds
 }
 
+// sortSeedsByDuration puts the longest seeds first, so that few cores are idle while the last ones end. Hooks add kinds of fault.
+func sortSeedsByDuration(seeds []uint64) []uint64 {
+	estimateDuration := func(seed uint64) int {
+		if getVariant(seed).HasHooks {
+			return getVariant(seed).GroupCount + 1
+		}
+		return getVariant(seed).GroupCount
+	}
+	return slices.SortedStableFunc(slices.Values(seeds), func(a, b uint64) int { return estimateDuration(b) - estimateDuration(a) })
+}
+
 // TestShortCampaign is the seeded run of every `go test`.
 func TestShortCampaign(t *testing.T) {
 	skipIfShort(t)
@@ -77,6 +88,7 @@ func TestShortCampaign(t *testing.T) {
 
 func TestCampaign(t *testing.T) {
 	requireLongRun(t)
+	t.Parallel()
 	built := buildExecutables(t, !*noClockJumpsFlag)
 	var mutex sync.Mutex
 	totals := map[string]int64{}
@@ -85,9 +97,9 @@ func TestCampaign(t *testing.T) {
 			fmt.Fprintf(t.Output(), "%-50s %d\n", name, totals[name])
 		}
 	})
-	for _, seed := range parseSeeds(t) {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
+	var subtests []clusterTest
+	for _, seed := range sortSeedsByDuration(parseSeeds(t)) {
+		runSeed := func(t *testing.T) {
 			c := startCampaign(t, built, getVariant(seed), seed)
 			if startTime := time.Now(); *faultsFlag != "" {
 				c.runNamedFaults(strings.Split(*faultsFlag, ",")...)
@@ -113,14 +125,18 @@ func TestCampaign(t *testing.T) {
 			} {
 				totals["total "+name] += count
 			}
-		})
+		}
+		subtests = append(subtests, clusterTest{fmt.Sprint("seed=", seed), getVariant(seed).GroupCount, runSeed})
 	}
+	runClusterTests(t, subtests)
 }
 
 // TestSweeps crashes at every step in turn, where the campaign draws steps at random.
 func TestSweeps(t *testing.T) {
 	requireLongRun(t)
+	t.Parallel()
 	built := buildExecutables(t, false)
+	var subtests []clusterTest
 	for name, sweep := range map[string]func(*campaign){
 		"disk-operations": func(c *campaign) {
 			// A recovery, a vote and a few writes take fewer operations than this on every server.
@@ -147,12 +163,12 @@ func TestSweeps(t *testing.T) {
 			c.logEvent("crashed the client at messages 1 to %d", number-1)
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtests = append(subtests, clusterTest{name, 5, func(t *testing.T) {
 			c := startCampaign(t, built, variant{GroupCount: 5, HasHooks: true}, 1)
 			sweep(c)
 			c.finish()
 			c.checkGarbageCollection()
-		})
+		}})
 	}
+	runClusterTests(t, subtests)
 }
