@@ -26,6 +26,8 @@ const (
 	MaxDeleteCount = 1000
 	// MaxSegmentBatchSize is the maximum number of segments in one request or page.
 	MaxSegmentBatchSize = 4096
+	// ClassifyBatchSize is the most shares that a server puts into one ClassifyRequest.
+	ClassifyBatchSize = 1024
 	// MaxDataLength is the maximum number of file bytes in one segment. At the lowest dimension, 39,
 	// its shares are within the share store's limit.
 	MaxDataLength = 6 << 40

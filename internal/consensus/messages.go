@@ -48,6 +48,9 @@ func (h *Host) handleRaftMessage(_ context.Context, request *transport.Request) 
 	}
 	return transport.Response{}, n.withLock(func() error {
 		if n.checkSenderLocked(request.Peer, clusterID, message) == nil && n.admitMessageLocked(message) && !n.repeatsProbeLocked(message) {
+			if n.isLeader && n.backgroundReads.HoldRequest(message) {
+				return nil
+			}
 			_ = n.raw.Step(message) // Fails only for a response of a member that has since been removed.
 			n.wakeReadyLoop.notify()
 		}

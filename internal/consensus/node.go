@@ -66,6 +66,7 @@ type node struct {
 	tokens                  gate.VoteTokens
 	proposals               pending.Proposals
 	reads                   pending.Reads
+	backgroundReads         pending.BackgroundReads
 	conflicts               pending.Conflicts
 	retention               storage.LogRetention
 	digests                 digestState
@@ -120,7 +121,9 @@ func newNode(options *Options, lineageStore *lineagestore.Store, directory strin
 	limits, _ := measureDisk(options)
 	n.database = storage.NewDatabase(options.FS, directory, limits.memTableSize, options.Logger, n.fail)
 	n.receiver = storage.SnapshotReceiver{Database: n.database}
-	n.reads = pending.NewReads(options.Self, func(requestContext []byte) { n.raw.ReadIndex(requestContext) }, n.wakeReadyLoop)
+	requestIndex := func(requestContext []byte) { n.raw.ReadIndex(requestContext) }
+	n.reads = pending.NewReads(options.Self, requestIndex, n.wakeReadyLoop)
+	n.backgroundReads = pending.NewBackgroundReads(options.Self, requestIndex, n.wakeReadyLoop)
 	return n
 }
 

@@ -25,6 +25,25 @@ func (h *Host) ReadLinearizable(ctx context.Context, read func(pebble.Reader) er
 	return n.readSnapshot(read)
 }
 
+type backgroundKey struct{}
+
+// WithBackgroundRead makes ReadLinearizable wait for the leader's next periodic heartbeat, at most Options.TickInterval.
+// The read then causes no heartbeat of its own.
+func WithBackgroundRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, backgroundKey{}, true)
+}
+
+// flushBackgroundReadsLocked passes this member's next background read to Raft, and those that it has held as the leader.
+func (n *node) flushBackgroundReadsLocked() {
+	n.backgroundReads.FlushBatch()
+	for _, message := range n.backgroundReads.TakeHeldRequests() {
+		// The senders repeat their requests to a new leader.
+		if n.isLeader {
+			_ = n.raw.Step(message) // Fails only for a response or a local message.
+		}
+	}
+}
+
 // ReadLocal calls read on this member's state, which may be arbitrarily old.
 func (h *Host) ReadLocal(read func(pebble.Reader) error) error {
 	n, err := h.getNode()
@@ -64,7 +83,11 @@ func (n *node) waitForReadIndex(ctx context.Context) error {
 		if err := n.checkGateLocked(); err != nil {
 			return err
 		}
-		batch = n.reads.JoinBatch()
+		if ctx.Value(backgroundKey{}) != nil {
+			batch = n.backgroundReads.JoinBatch()
+		} else {
+			batch = n.reads.JoinBatch()
+		}
 		return nil
 	})
 	if err != nil {

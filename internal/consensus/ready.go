@@ -63,9 +63,13 @@ func (n *node) runReadyLoop() error {
 			if isTick && n.gate.GetPhase() != gate.Probing {
 				n.tickLocked()
 				n.reads.AdvanceTick()
+				n.backgroundReads.AdvanceTick()
 			}
 			n.flushProposalsLocked()
 			n.reads.FlushBatch()
+			if isTick || !n.isLeader {
+				n.flushBackgroundReadsLocked()
+			}
 			outgoing = n.processReadyLocked()
 			return nil
 		})
@@ -101,7 +105,8 @@ func (n *node) processReadyLocked() (outgoing []*raftpb.Message) {
 		n.lastQueued = storage.GetEntryPosition(ready.Entries[len(ready.Entries)-1])
 	}
 	n.reads.CompleteBatches(ready.ReadStates)
-	for _, message := range ready.Messages {
+	n.backgroundReads.CompleteBatches(ready.ReadStates)
+	for _, message := range raftadapter.DropEarlierHeartbeats(ready.Messages) {
 		switch {
 		case message.GetTo() == raft.LocalAppendThread:
 			n.appendQueue.addMessageLocked(message)
@@ -131,6 +136,7 @@ func (n *node) updateLeaderLocked() {
 	clear(n.learners)
 	clear(n.invitations)
 	n.reads.RepeatRequests()
+	n.backgroundReads.RepeatRequests()
 	n.broadcastChangeLocked()
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/service/changefeed"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/consensus"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/identity"
@@ -82,8 +83,24 @@ func registerQuery[Request, Value any](s *Service, endpoint transport.Endpoint[R
 		if err := authorize(peer, request); err != nil {
 			return nil, err
 		}
+		if isBackgroundQuery(request) {
+			ctx = consensus.WithBackgroundRead(ctx)
+		}
 		return readLinearizable(ctx, s, func(view *queries.View) (*Value, error) { return query(view, peer, request) })
 	})
+}
+
+// isBackgroundQuery reports whether request is one that every server's garbage collection sends periodically.
+// A full batch is part of a backlog, whose rate depends on the latency.
+func isBackgroundQuery(request any) bool {
+	switch request := request.(type) {
+	case *catalog.DeadLogRequest:
+		return true
+	case *catalog.ClassifyRequest:
+		return len(request.Shares) < catalog.ClassifyBatchSize
+	default:
+		return false
+	}
 }
 
 func readLinearizable[Value any](ctx context.Context, s *Service, query func(*queries.View) (*Value, error)) (*Value, error) {

@@ -34,6 +34,8 @@ type Reads struct {
 	// requestIndex is RawNode.ReadIndex, and wake asks for a call of FlushBatch.
 	requestIndex func(requestContext []byte)
 	wake         chan struct{}
+	// contextSuffix follows the ID in the context of each request.
+	contextSuffix string
 	// nextID starts at a random value, so that a response to an earlier run does not match.
 	nextID   uint64
 	next     *ReadBatch
@@ -64,7 +66,9 @@ func (t *Reads) FlushBatch() {
 	t.sendRequest(t.nextID)
 }
 
-func (t *Reads) sendRequest(id uint64) { t.requestIndex(binary.BigEndian.AppendUint64(nil, id)) }
+func (t *Reads) sendRequest(id uint64) {
+	t.requestIndex(append(binary.BigEndian.AppendUint64(nil, id), t.contextSuffix...))
+}
 
 // RepeatRequests runs after a change of the leader.
 func (t *Reads) RepeatRequests() {
@@ -88,7 +92,7 @@ func (t *Reads) AdvanceTick() {
 // CompleteBatches ends the batches that Raft has confirmed.
 func (t *Reads) CompleteBatches(states []raft.ReadState) {
 	for _, state := range states {
-		if len(state.RequestCtx) == 8 {
+		if hasSuffix(state.RequestCtx, t.contextSuffix) {
 			t.finishBatch(binary.BigEndian.Uint64(state.RequestCtx), state.Index, nil)
 		}
 	}

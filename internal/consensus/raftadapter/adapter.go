@@ -4,6 +4,7 @@ package raftadapter
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +34,24 @@ func AdoptTerm(node *raft.RawNode, term uint64) bool {
 func QueueHeartbeats(node *raft.RawNode) {
 	// RawNode accepts a local message only from one of its local threads.
 	_ = node.Step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+// DropEarlierHeartbeats returns messages with only the last heartbeat for each follower. Its response confirms all reads that
+// the earlier ones would have confirmed.
+func DropEarlierHeartbeats(messages []*raftpb.Message) []*raftpb.Message {
+	kept := make([]*raftpb.Message, 0, len(messages))
+	var followers []uint64
+	for _, message := range slices.Backward(messages) {
+		if message.GetType() == raftpb.MsgHeartbeat {
+			if slices.Contains(followers, message.GetTo()) {
+				continue
+			}
+			followers = append(followers, message.GetTo())
+		}
+		kept = append(kept, message)
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 // ProposeBatch appends all of entries or none, and sends them in one message per follower. self is the ID of node.

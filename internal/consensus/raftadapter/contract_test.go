@@ -95,6 +95,20 @@ func TestQueueHeartbeatsAdvancesNoTimer(t *testing.T) {
 	require.Equal(t, raft.StateLeader, c.nodes[1].BasicStatus().RaftState)
 }
 
+func TestLastHeartbeatConfirmsAllReads(t *testing.T) {
+	c := newTestCluster(t)
+	const readCount = 3
+	for index := range byte(readCount) {
+		c.nodes[1].ReadIndex([]byte{index})
+	}
+	heartbeats := raftadapter.DropEarlierHeartbeats(c.takeMessages(1))
+	require.Len(t, heartbeats, 2)
+	require.Empty(t, c.reads)
+	require.NoError(t, c.nodes[heartbeats[0].GetTo()].Step(heartbeats[0]))
+	c.deliverMessages(nil)
+	require.Len(t, c.reads, readCount)
+}
+
 func TestProposeBatchSendsOneMessagePerFollower(t *testing.T) {
 	c := newTestCluster(t)
 	require.ErrorIs(t, raftadapter.ProposeBatch(c.nodes[2], 2, []*raftpb.Entry{{Data: []byte("a")}}), raft.ErrProposalDropped)

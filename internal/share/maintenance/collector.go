@@ -18,7 +18,7 @@ import (
 
 const (
 	// classifyBatchSize is the number of shares in one classification.
-	classifyBatchSize = 1024
+	classifyBatchSize = catalog.ClassifyBatchSize
 	// idleInterval is the longest time between two steps of the Collector.
 	idleInterval  = time.Second
 	retryInterval = 2 * time.Second
