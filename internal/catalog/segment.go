@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog/keyrenewal"
@@ -126,15 +127,38 @@ type Statement struct {
 	ShareLength int64
 }
 
+// requiredStatementFieldCount counts the fields of a Statement before ShareLength.
+const requiredStatementFieldCount = 3
+
 // MarshalCBOR implements cbor.Marshaler. The array has a fourth element only for an extent, so release 0.4.0 decodes all others.
 func (s Statement) MarshalCBOR() ([]byte, error) {
-	return codec.MarshalArray(3, s.ID, s.State, s.Placement, s.ShareLength), nil
+	fieldCount := requiredStatementFieldCount
+	if s.ShareLength != 0 {
+		fieldCount++
+	}
+	encoded := codec.AppendArrayLength(make([]byte, 0, 2*len(s.ID)), fieldCount)
+	encoded = codec.AppendBytes(encoded, s.ID[:])
+	encoded = codec.AppendUnsigned(encoded, uint64(s.State))
+	encoded = codec.AppendUnsigned(encoded, uint64(s.Placement))
+	if s.ShareLength != 0 {
+		encoded = codec.AppendInteger(encoded, s.ShareLength)
+	}
+	return encoded, nil
 }
 
-// UnmarshalCBOR implements cbor.Unmarshaler.
+// UnmarshalCBOR implements cbor.Unmarshaler. It needs no reflection for a valid statement without ShareLength.
 func (s *Statement) UnmarshalCBOR(encoded []byte) error {
+	scanner := codec.NewScanner(encoded)
+	scanner.ExpectArray(requiredStatementFieldCount)
+	scanner.ScanBytes(s.ID[:])
+	s.State = ShareState(scanner.ScanUnsigned(math.MaxUint8))
+	s.Placement = topology.PlacementID(scanner.ScanUnsigned(math.MaxUint32))
+	s.ShareLength = 0
+	if scanner.IsComplete() {
+		return nil
+	}
 	*s = Statement{}
-	return codec.UnmarshalArray(encoded, 3, &s.ID, &s.State, &s.Placement, &s.ShareLength)
+	return codec.UnmarshalArray(encoded, requiredStatementFieldCount, &s.ID, &s.State, &s.Placement, &s.ShareLength)
 }
 
 // DeadLogPage is a page of a group's dead log.

@@ -2,11 +2,23 @@ package codec
 
 import "math"
 
-// The major types of CBOR that a Scanner reads.
+// The major types of CBOR that this package reads or writes without reflection.
 const (
 	majorTypeUnsigned = 0
+	majorTypeNegative = 1
 	majorTypeBytes    = 2
+	majorTypeText     = 3
 	majorTypeArray    = 4
+)
+
+// The first byte of an item holds the major type, and either the argument or the number of bytes that follow with it.
+const (
+	typeShift        = 5
+	informationMask  = 0x1f
+	oneByteFollows   = 24
+	twoBytesFollow   = 25
+	fourBytesFollow  = 26
+	eightBytesFollow = 27
 )
 
 // Scanner reads items without reflection, for a message whose decoding is a large part of its cost.
@@ -32,7 +44,6 @@ func (s *Scanner) takeBytes(byteCount int) (taken []byte) {
 
 // scanHead returns the argument of an item of majorType, which must be at most maxArgument; see RFC 8949, section 3.
 func (s *Scanner) scanHead(majorType byte, maxArgument uint64) uint64 {
-	const typeShift, informationMask, oneByteFollows, eightBytesFollow = 5, 0x1f, 24, 27
 	head := s.takeBytes(1)
 	if s.hasFailed = s.hasFailed || head[0]>>typeShift != majorType || head[0]&informationMask > eightBytesFollow; s.hasFailed {
 		return 0
@@ -69,4 +80,14 @@ func (s *Scanner) ScanBytes(destination []byte) {
 	length := uint64(len(destination))
 	s.hasFailed = s.scanHead(majorTypeBytes, length) != length || s.hasFailed
 	copy(destination, s.takeBytes(len(destination)))
+}
+
+// ScanUnsigned reads an integer from 0 to maxValue.
+func (s *Scanner) ScanUnsigned(maxValue uint64) uint64 {
+	return s.scanHead(majorTypeUnsigned, maxValue)
+}
+
+// ScanText reads a text string.
+func (s *Scanner) ScanText() string {
+	return string(s.takeBytes(int(s.scanHead(majorTypeText, math.MaxInt32))))
 }

@@ -2,10 +2,13 @@ package segment
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tinmoor/coset/internal/codec"
 )
 
 func FuzzParseID(f *testing.F) {
@@ -53,6 +56,27 @@ func FuzzDecodeRows(f *testing.F) {
 		}
 		if err == nil {
 			require.Equal(t, s.payload[firstRow*decoder.GetLayout().GetRowPayloadSize():][:plaintextLength], plaintext)
+		}
+	})
+}
+
+// FuzzDescriptorEncoding compares the encoding of a Descriptor's fields with that by reflection.
+func FuzzDescriptorEncoding(f *testing.F) {
+	for _, number := range []int64{math.MinInt64, -25, -1, 0, 23, 24, 255, 256, math.MaxUint16 + 1, math.MaxUint32 + 1, math.MaxInt64} {
+		f.Add(codec.Marshal([]any{"lab", "\xff", number, 1, [16]byte{1}}))
+		f.Add(codec.Marshal([]any{"", strings.Repeat("b", 300), 54, number, [16]byte{1}}))
+	}
+	f.Add(codec.Marshal([]any{"lab", nil, 54, uint64(math.MaxUint64), []byte{1}}))
+	f.Add(codec.Marshal([]any{"lab", "bucket"}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		var expected descriptorFields
+		expectedErr := codec.Unmarshal(encoded, &expected)
+		fields, err := decodeDescriptorFields(encoded)
+		require.Equal(t, expectedErr == nil, err == nil)
+		if err == nil {
+			require.Equal(t, expected, fields)
+			descriptor := Descriptor{Writer: fields.Writer, Bucket: fields.Bucket, Dimension: fields.Dimension, UploadEpoch: fields.UploadEpoch, Nonce: fields.Nonce}
+			require.Equal(t, codec.Marshal(expected), codec.Marshal(descriptor))
 		}
 	})
 }
