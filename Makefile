@@ -104,15 +104,21 @@ release:
 interop:
 	COSET_INTEROP_REQUIRED=1 go test ./test/interop -count=1 -timeout 15m -v
 
-.PHONY: faults
+.PHONY: faults faults-real-time faults-virtual-time
 
 # SEED selects seeds (7 or 7,8) and DURATION the time that each injects faults; see docs/testing.md. Without either,
-# the sweeps and the mutation checks run too. Each cluster keeps about three cores busy.
-FAULT_PARALLELISM ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# the sweeps, the mutation checks and the long tests in virtual time run too. The clusters of processes share FAULT_CORES.
+FAULT_CORES ?= $(CORE_COUNT)
 faults:
-	go test ./test/faults -count=1 -timeout 0 -v -parallel $(FAULT_PARALLELISM) -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
-		-long -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
-	$(if $(SEED)$(DURATION),,go test ./test/renewal ./test/histories -count=1 -timeout 0 -long)
+	@$(MAKE) --no-print-directory -k -j 2 faults-real-time $(if $(SEED)$(DURATION),,faults-virtual-time)
+
+faults-real-time:
+	go test ./test/faults -count=1 -timeout 0 -v -run '$(if $(SEED)$(DURATION),TestCampaign,.)' \
+		-long -cores $(FAULT_CORES) -seeds '$(SEED)' -duration '$(or $(DURATION),0s)'
+
+# These take a tenth of the cores. They keep their priority, because the check of a history has a timeout in real time.
+faults-virtual-time:
+	GOMAXPROCS=$$(( ($(FAULT_CORES) + 9) / 10 )) go test -p 1 ./test/renewal ./test/histories -count=1 -timeout 0 -long
 
 .PHONY: simulate
 

@@ -77,6 +77,8 @@ type Options struct {
 	ServerSettings map[string]any
 	// ZoneHosts, if set, holds the host address of each zone's servers; see Cluster.EnterZone.
 	ZoneHosts []string
+	// TimerSlack, if not zero, replaces the timer slack of the servers that the new Cluster starts. It is not stored.
+	TimerSlack time.Duration
 }
 
 // Cluster is a cluster's directory. It has no other state, so any number of
@@ -84,6 +86,7 @@ type Options struct {
 type Cluster struct {
 	directory  string
 	executable string
+	timerSlack time.Duration
 	// EnterZone, if set, must call start in the network namespace of zone.
 	EnterZone func(zone int, start func() error) error
 }
@@ -130,6 +133,7 @@ func Provision(options Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	cluster.timerSlack = options.TimerSlack
 	servers, err := planServers(options)
 	if err != nil {
 		return nil, err

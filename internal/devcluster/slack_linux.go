@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"os/exec"
 	"runtime"
 	"time"
@@ -15,13 +16,14 @@ const (
 	serverTimerSlack = 500 * time.Microsecond
 )
 
-// startWithTimerSlack starts command with serverTimerSlack, unless this process has its own setting.
+// startWithTimerSlack starts command with timerSlack, or serverTimerSlack if that is 0, unless this process has its own setting.
 // A process inherits the slack of the thread that starts it.
-func startWithTimerSlack(command *exec.Cmd) error {
+func startWithTimerSlack(command *exec.Cmd, timerSlack time.Duration) error {
+	timerSlack = cmp.Or(timerSlack, serverTimerSlack)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
-	if err == nil && time.Duration(slack) == kernelTimerSlack && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(serverTimerSlack), 0, 0, 0) == nil {
+	if err == nil && time.Duration(slack) == kernelTimerSlack && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) == nil {
 		defer unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0) //nolint:errcheck // The same call has just succeeded.
 	}
 	return command.Start()

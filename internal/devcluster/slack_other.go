@@ -2,7 +2,10 @@
 
 package devcluster
 
-import "os/exec"
+import (
+	"os/exec"
+	"time"
+)
 
 // startWithTimerSlack starts command. Only Linux has a timer slack to set.
-func startWithTimerSlack(command *exec.Cmd) error { return command.Start() }
+func startWithTimerSlack(command *exec.Cmd, _ time.Duration) error { return command.Start() }

@@ -93,7 +93,7 @@ func (c *Cluster) startServer(ctx context.Context, server topology.ServerID, pro
 	command.Env = append([]string{fmt.Sprintf("GOMAXPROCS=%d", processorCount)}, os.Environ()...)
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = newProcessAttributes()
-	if err := startWithTimerSlack(command); err != nil {
+	if err := startWithTimerSlack(command, c.timerSlack); err != nil {
 		return fmt.Errorf("start server %s: %w", server, err)
 	}
 	exited := make(chan struct{})

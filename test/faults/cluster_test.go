@@ -32,6 +32,10 @@ import (
 // recoveryTimeout bounds every wait for the cluster to recover by itself.
 const recoveryTimeout = 3 * time.Minute
 
+// longRunTimerSlack slows the Go runtime's monitor threads. They poll while their servers wait for a core, and on a saturated
+// machine make half of all context switches.
+const longRunTimerSlack = 3 * time.Millisecond
+
 // campaignTiming is so short that moves, voter replacement, garbage collection and scrubbing race with the faults.
 var campaignTiming = topology.Timing{
 	GracePeriod:   4 * time.Second,
@@ -81,6 +85,9 @@ func startCluster(test testing.TB, built executables, variant variant, seed uint
 	require.NoError(test, os.Setenv("GOMAXPROCS", "2"))
 	options := devcluster.Options{
 		Directory: directory, Executable: built.production, GroupCount: variant.GroupCount, Timing: campaignTiming,
+	}
+	if *longFlag {
+		options.TimerSlack = longRunTimerSlack
 	}
 	if !variant.IsPaced {
 		options.ServerSettings = map[string]any{"repair_cpu_share": 1.0}
