@@ -2,7 +2,10 @@ package durability
 
 import (
 	"bytes"
+	"cmp"
+	"fmt"
 	"io"
+	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +18,8 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/clustertest/knownbug"
 	"github.com/tinmoor/coset/internal/clustertest/memdisk"
+	"github.com/tinmoor/coset/internal/gateway/gatewaytest"
+	"github.com/tinmoor/coset/internal/gateway/s3id"
 )
 
 const readWriteGrants = bucket + ":read+write," + writeOnceBucket + ":read+write"
@@ -34,6 +39,8 @@ var committedWrites = []committedWrite{
 	{"write-only-file", writeOnlyGrants, largeSize, preparePut(true)},
 	{"copy", readWriteGrants, smallSize, prepareSharingCopy},
 	{"completion", readWriteGrants, 2 * smallSize, prepareCompletion},
+	{"s3-put", writeOnlyGrants, smallSize, prepareS3Put},
+	{"s3-completion", readWriteGrants, smallSize, prepareS3Completion},
 }
 
 var unreadableStream = committedWrite{"write-only-stream", writeOnlyGrants, largeSize, preparePut(false)}
@@ -80,6 +87,37 @@ func prepareCompletion(w *write) func() (coset.ObjectInfo, error) {
 		}
 		repeated, err := w.client.CompleteUpload(ctx, upload, []coset.PartInfo{part}, coset.CompleteOptions{})
 		assert.Equal(w.t, info.Version, repeated.Version)
+		return info, err
+	}
+}
+
+// callGateway also returns the version that the reply names.
+func (w *write) callGateway(endpoint *gatewaytest.Endpoint, method, query string, body []byte, headers ...string) (gatewaytest.Response, coset.ObjectInfo, error) {
+	response, err := endpoint.Call(w.t.Context(), method, "/"+w.bucket+"/"+w.key+query, body, headers...)
+	if err == nil && (response.Status != http.StatusOK || response.GetElement("Code") != "") {
+		err = fmt.Errorf("status %d: %s", response.Status, response.Body)
+	}
+	return response, coset.ObjectInfo{Version: s3id.ParseETag[coset.VersionID](cmp.Or(response.Header.Get("ETag"), response.GetElement("ETag")))}, err
+}
+
+func prepareS3Put(w *write) func() (coset.ObjectInfo, error) {
+	endpoint := w.startGateway(w.client)
+	return func() (coset.ObjectInfo, error) {
+		_, info, err := w.callGateway(endpoint, http.MethodPut, "", w.data, "X-Amz-Tagging", "study=a")
+		return info, err
+	}
+}
+
+func prepareS3Completion(w *write) func() (coset.ObjectInfo, error) {
+	endpoint := w.startGateway(w.client)
+	created, _, err := w.callGateway(endpoint, http.MethodPost, "?uploads", nil, "X-Amz-Tagging", "study=a")
+	require.NoError(w.t, err)
+	query := "?uploadId=" + created.GetElement("UploadId")
+	part, _, err := w.callGateway(endpoint, http.MethodPut, query+"&partNumber=1", w.data)
+	require.NoError(w.t, err)
+	body := "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>" + part.Header.Get("ETag") + "</ETag></Part></CompleteMultipartUpload>"
+	return func() (coset.ObjectInfo, error) {
+		_, info, err := w.callGateway(endpoint, http.MethodPost, query, []byte(body))
 		return info, err
 	}
 }
