@@ -191,7 +191,7 @@ func testStoppedWorkerFailsLaterOpens(f fixture) {
 	f.expectLoss()
 	f.putText("worker", "old")
 	f.runScript(stoppedWorkerScript)
-	_, err := os.Open(f.getPath("worker"))
+	_, err := os.ReadFile(f.getPath("worker"))
 	require.ErrorIs(f, err, syscall.EIO)
 	require.Equal(f, "old", f.getStoredText("worker"))
 }

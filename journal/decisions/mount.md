@@ -135,6 +135,8 @@ The second design beside release 0.5.0, alternately on one `coset dev start` wit
 | `stat` of a directory | 0.1 | 14 | A query of the change log, and once a listing |
 | `cat` of 200 MB; `dd` of 100 MiB | 915; 731 | 851; 722 | None |
 
+With the separate appends, the same comparison at a load average of about 230 gave 65 and 94 ms for a creation, 58 and 80 for an overwrite, 23 and 27 for a read, and 867 and 807 for 200 MB.
+
 The other figures are of the first design. The read path is the same.
 
 On `coset dev start` with 5 groups in memory, 32 cores, beside other work with a load average of 160 to 300. The times are only indications.
@@ -214,7 +216,7 @@ Beside `rclone mount` 1.60 on MinIO, with 500 MB at a load average of 200 to 300
 - The rename of a directory is not atomic. Writes below it and SIGTERM wait for it. Other clients see both names meanwhile, and after a crash until that user mounts again on that machine.
 - An append above 8 MiB fails if another client's comes first, and a file of that size cannot be renamed while it is written. A new log cannot be renamed onto an existing key before it is stored.
 - `fcntl` locks apply to one inode, so not between a reader and a writer.
-- A mount by a user other than root is untried, and macOS is absent.
+- A mount by a user other than root was tried only in a user namespace, not through `fusermount3`. macOS is absent.
 
 ## On a quiet machine
 
