@@ -21,8 +21,10 @@ const (
 	// Shorter steps than minOutlierDuration are no outliers. A server is slow once its outliers add up to minSlowDelay, because
 	// a single pause costs less than a lane and the connections of a replacement.
 	minOutlierDuration, minSlowDelay = 250 * time.Millisecond, 2 * time.Second
-	// Only a role shows whether a server is still slow. It gets one after minSlowDuration, which doubles each time that it is.
-	minSlowDuration, maxSlowDuration = 30 * time.Second, 8 * time.Minute
+	// Only a role shows whether a server is still slow. It gets one after slowDurationFactor times the delay that it has caused, within
+	// these bounds. So those trials cost a small part of the rebuild's time.
+	slowDurationFactor               = 10
+	minSlowDuration, maxSlowDuration = 30 * time.Second, 10 * time.Minute
 	// Each slow server of a group costs its jobs a lane, so a group has at most maxSlowServerCount. That also bounds the
 	// harm of a participant that reports false steps.
 	maxSlowServerCount = 2
@@ -75,15 +77,18 @@ type slowServers struct {
 	records map[topology.ServerID]slowRecord
 }
 
-// slowRecord counts for duration from foundAt.
+// slowRecord sums the outliers of a server since foundAt.
 type slowRecord struct {
-	foundAt  time.Time
-	duration time.Duration
-	// delay sums its outliers in that time, and half of the previous record's.
+	foundAt time.Time
+	// delay includes half of that of a recent earlier record.
 	delay time.Duration
 }
 
-func (r slowRecord) isActive(now time.Time) bool { return now.Sub(r.foundAt) < r.duration }
+func (r slowRecord) getDuration() time.Duration {
+	return min(max(slowDurationFactor*r.delay, minSlowDuration), maxSlowDuration)
+}
+
+func (r slowRecord) isActive(now time.Time) bool { return now.Sub(r.foundAt) < r.getDuration() }
 
 func (s *slowServers) addServer(now time.Time, server topology.ServerID, stepDuration time.Duration) {
 	s.mutex.Lock()
@@ -91,14 +96,10 @@ func (s *slowServers) addServer(now time.Time, server topology.ServerID, stepDur
 	if s.records == nil {
 		s.records = map[topology.ServerID]slowRecord{}
 	}
-	maps.DeleteFunc(s.records, func(_ topology.ServerID, record slowRecord) bool { return now.Sub(record.foundAt) > 2*record.duration })
+	maps.DeleteFunc(s.records, func(_ topology.ServerID, record slowRecord) bool { return now.Sub(record.foundAt) > 2*record.getDuration() })
 	record := s.records[server]
 	if !record.isActive(now) {
-		duration := minSlowDuration
-		if record.delay >= minSlowDelay {
-			duration = min(2*record.duration, maxSlowDuration)
-		}
-		record = slowRecord{foundAt: now, duration: duration, delay: record.delay / 2}
+		record = slowRecord{foundAt: now, delay: record.delay / 2}
 	}
 	record.delay += stepDuration
 	s.records[server] = record

@@ -58,18 +58,16 @@ func TestFalseStepsCostAGroupTwoLanesAtMost(t *testing.T) {
 	require.Equal(t, []topology.ServerID{newServerID(15), newServerID(14), newServerID(13)}, servers.listServers(now))
 }
 
-func TestServerThatStaysSlowGetsRolesLessOften(t *testing.T) {
-	var servers slowServers
-	now := time.Unix(1e9, 0)
-	for _, seconds := range []time.Duration{30, 60, 120, 240, 480, 480} {
-		servers.addServer(now, newServerID(0), minSlowDelay)
-		now = now.Add(seconds * time.Second)
-		require.NotEmpty(t, servers.listServers(now.Add(-time.Second)))
-		require.Empty(t, servers.listServers(now))
+func TestSlowerServerGetsRolesLessOften(t *testing.T) {
+	for delay, expectedDuration := range map[time.Duration]time.Duration{
+		minSlowDelay: minSlowDuration, 20 * time.Second: 200 * time.Second, time.Hour: maxSlowDuration,
+	} {
+		var servers slowServers
+		now := time.Unix(1e9, 0)
+		servers.addServer(now, newServerID(0), delay)
+		require.NotEmpty(t, servers.listServers(now.Add(expectedDuration-time.Second)))
+		require.Empty(t, servers.listServers(now.Add(expectedDuration)))
 	}
-	now = now.Add(time.Hour)
-	servers.addServer(now, newServerID(0), minSlowDelay)
-	require.Empty(t, servers.listServers(now.Add(minSlowDuration)))
 }
 
 func TestSinglePauseDoesNotCostALane(t *testing.T) {

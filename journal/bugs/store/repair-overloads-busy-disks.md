@@ -11,6 +11,7 @@ toward an overload. [disk-time.md](../../decisions/disk-time.md) has the design.
 
 **Cost.** A rebuild beside clients at 70% is slower: 31 MB/s instead of 55 on modelled disks. A job has one more optional field. A coordinator of 0.5.0 does not set it.
 
-**What remains.** While small reads overload a disk without a pause, even a late rebuild gets only 2 MB/s of it.
+**What remains.** Where small reads overload a disk, a late rebuild passes them again, because it got only 2 MB/s and would have missed any deadline. It then gets 16 MiB/s of a modelled hard disk.
+Above about 80% of load, it can so prolong refusals that a burst has started.
 
 **Tests.** `background_test.go` in `diskqueue`, `TestOnlyALateJobTakesTimeFromABusyDisk`, `TestScrubOfABusyDiskEndsWithinItsInterval`.

@@ -48,7 +48,7 @@ func (q *Queue) addLateWork(delta int) {
 
 // Yield precedes each step of background work, and waits until the step takes only time that the clients leave. Late work also takes
 // a quarter of the time from bulk reads and syncs, whose callers then slow down, but does not pass a waiting interactive read, which
-// could be refused for it.
+// could be refused for it. It does pass them at a disk that is refusing reads anyway, because it would otherwise miss any deadline.
 func (q *Queue) Yield() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -78,7 +78,7 @@ func (q *Queue) getStepDelayLocked(waitedDuration time.Duration) time.Duration {
 	delay := maxYieldDuration - waitedDuration
 	if q.lateWorkCount == 0 {
 		q.remainingLateStepCount = 0
-	} else if q.interactiveWaiterCount == 0 {
+	} else if q.interactiveWaiterCount == 0 || q.ranker.hasRecentRefusal() {
 		if q.remainingLateStepCount > 0 {
 			return 0
 		}

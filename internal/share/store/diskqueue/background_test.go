@@ -184,3 +184,10 @@ func TestOnlyLateWorkTakesTimeFromBulkReads(t *testing.T) {
 		require.Equal(t, lateStepCount*maxYieldDuration, measureSteps())
 	})
 }
+
+func TestLateWorkProgressesInAnOverload(t *testing.T) {
+	const clientLoad = 2
+	require.LessOrEqual(t, measureLoad(t, new(hardDisk), clientLoad, onTimeBackground).stepsPerSecond, 2)
+	// A fifth of a hard disk is 17 steps per second, because each of them seeks.
+	require.GreaterOrEqual(t, measureLoad(t, new(hardDisk), clientLoad, lateBackground).stepsPerSecond, 12)
+}
