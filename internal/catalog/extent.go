@@ -18,6 +18,8 @@ const (
 	MaxExtentRowCount = 1 << 24
 	// MaxPieceCount is the most pieces in one ExtendUploadRequest, and so in one part.
 	MaxPieceCount = 1 << 15
+	// MaxUploadPieceCount is the most pieces in all parts of an upload, which its completion reads. That is 8 TiB in pieces of full size.
+	MaxUploadPieceCount = 1 << 20
 	// MaxSourceCount is the most sources of a version, and the most extents of an upload.
 	MaxSourceCount = 2 * MaxPartCount
 	// MaxLookupSourceCount is the most sources in the answer to a lookup. SourcesEndpoint returns the others.

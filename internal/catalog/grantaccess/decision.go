@@ -58,6 +58,10 @@ func (d *Decision) findGrant(recipient, bucket string, actions grant.Actions, sc
 		if refusal = d.Verifier.CheckInForce(candidate, id, certificates); refusal != nil {
 			continue
 		}
+		if d.IsBeingRevoked(candidate) {
+			refusal = errcode.New(errcode.Permission, "grant %s has ended with its signer's access", id)
+			continue
+		}
 		if d.NeedsRevocationSurvey() {
 			return nil, errcode.New(errcode.Unavailable, "since its restore, the catalog has not collected the revocations of grants from enough servers")
 		}
@@ -197,7 +201,8 @@ func (d *Decision) ListGrants(peer *identity.Peer, request *catalog.ListGrantsRe
 
 func (d *Decision) isInForce(record *catalog.GrantRecord, id grant.ID) bool {
 	checked := &record.Signed.Grant
-	return record.RevocationSequence == 0 && d.Verifier.CheckInForce(checked, id, d.GetSigner(checked.SignerKey).Certificates) == nil
+	return record.RevocationSequence == 0 && !d.IsBeingRevoked(checked) &&
+		d.Verifier.CheckInForce(checked, id, d.GetSigner(checked.SignerKey).Certificates) == nil
 }
 
 // scanOwnGrants is ScanGrants for the unrevoked grants of recipient. It returns nil if there is none in bucket.

@@ -92,6 +92,8 @@ func (t *execution) runResumableTask(due *schema.Task, budget int) int {
 	switch {
 	case due.EndedMember != nil:
 		return t.LeaveCopySets(*due.EndedMember, budget)
+	case due.WithdrawnSigner != nil:
+		return t.ContinueWithdrawal(*due.WithdrawnSigner, budget)
 	case due.EmptyCopySet != nil:
 		return t.RemoveCopySetNames(*due.EmptyCopySet, budget)
 	default:

@@ -53,6 +53,9 @@ func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 		t.StoreRecord(schema.MakeNameKey(schema.TableBucket, bucket.Name), bucket)
 	}
 	t.storeSigner(request.Certificates)
+	if err := t.checkNotWithdrawing(request); err != nil {
+		return err
+	}
 	t.StoreRecord(schema.MakeGrantCountKey(created.Bucket), bucketCount+1)
 	t.StoreRecord(schema.MakeGrantKey(created.Bucket, id), &catalog.GrantRecord{Signed: request.Signed, Creator: t.Request.Caller, CreatedAt: t.Counters.Time})
 	t.StoreRecord(schema.MakeRecipientGrantKey(created), &request.Signed)
@@ -97,6 +100,13 @@ func (t *Rules) revokeUnauthorizedGrants(key identity.PublicKey, renewed *identi
 		return formerGrants.CanAdminister(bucket) && (!presentGrants.CanAdminister(bucket) || !renewedGrants.CanAdminister(bucket))
 	}
 	if !slices.ContainsFunc(namedBuckets, isWithdrawn) {
+		return
+	}
+	if t.HasFormat6() {
+		for _, grants := range []identity.Grants{presentGrants, renewedGrants} {
+			namedBuckets = slices.AppendSeq(namedBuckets, maps.Keys(grants))
+		}
+		t.startWithdrawal(key, namedBuckets, isWithdrawn)
 		return
 	}
 	prefix := schema.MakeKey(schema.TableBucket)

@@ -120,7 +120,7 @@ func (t *Rules) applyExtension(
 		return e.extendStream(bucket, &written, registered == nil)
 	}
 	parts, outcomes := e.checkParts()
-	quotaErr := e.checkExtensionQuota(parts)
+	quotaErr := cmp.Or(e.checkPieceCount(parts), e.checkExtensionQuota(parts))
 	if quotaErr != nil && (registered == nil || !t.HasFormat6()) {
 		return quotaErr
 	}
@@ -211,6 +211,18 @@ func (e *extension) checkParts() (records []*schema.PartRecord, outcomes []catal
 		}
 	}
 	return records, outcomes
+}
+
+// checkPieceCount also counts the pieces that parts would replace.
+func (e *extension) checkPieceCount(parts []*schema.PartRecord) error {
+	pieceCount := e.upload.PieceCount
+	for _, part := range parts {
+		pieceCount += len(part.Appended.Pieces)
+	}
+	if pieceCount > catalog.MaxUploadPieceCount && e.HasFormat6() {
+		return errcode.New(errcode.Quota, "upload %x has reached its limit of %d pieces; split the file", e.upload.Upload.ID, catalog.MaxUploadPieceCount)
+	}
+	return nil
 }
 
 // checkExtensionQuota is for a multipart upload.

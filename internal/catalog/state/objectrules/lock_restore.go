@@ -217,10 +217,11 @@ func (t *Rules) insertVersion(bucket *schema.BucketRecord, record *schema.LockRe
 	object.IsVersioned = bucket.Versioning != catalog.Unversioned
 	object.IsLoggedCopy = logged.IsLoggedCopy
 	object.FileTime = logged.FileTime
+	other := t.findOtherCompletion(record)
 	for _, loggedSegment := range record.Segments {
 		t.RestoreSegment(&loggedSegment.Record, loggedSegment.ShareLength)
 	}
-	t.insertSources(bucket, record, object)
+	t.insertSources(bucket, record, object, other)
 	// A purge of the source's key must find the copy.
 	if record.Source != nil && t.FindCopyMember(getLastSource(record)) == nil {
 		source, err := t.prepareCopySource(*record.Source, nil)
@@ -339,11 +340,11 @@ func (t *Rules) sortHistory(bucket *schema.BucketRecord, key string) {
 }
 
 // insertSources gives object its part list. The restored state may have the sources already: in the upload that produced them, or in
-// another version that shares them.
-func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object *schema.ObjectRecord) {
+// another version that shares them. other is the result of findOtherCompletion.
+func (t *Rules) insertSources(bucket *schema.BucketRecord, record *schema.LockRecord, object, other *schema.ObjectRecord) {
 	head, sources := &record.Segments[0].Record, record.Segments[1:]
-	lastSource, partList := getLastSource(record), t.findExistingPartList(record)
-	if other := t.findOtherCompletion(record); other != nil {
+	lastSource, partList := getLastSource(record), t.findExistingPartList(record, other)
+	if other != nil {
 		t.storeReference(bucket.Name, lastSource, other.Head, &schema.ReferenceRecord{Key: record.Key, PartList: other.PartList, IsOriginal: true})
 	}
 	references, original := t.ListReferences(lastSource), t.findOriginal(record)
@@ -426,6 +427,10 @@ func (t *Rules) findOtherCompletion(record *schema.LockRecord) *schema.ObjectRec
 	if record.Segments[0].Record.Descriptor.IsCopy || len(sourceIDs) == 0 || len(t.ListReferences(getLastSource(record))) > 0 {
 		return nil
 	}
+	// The sources of a version are registered, so a version that was written after the backup needs no scan of its key's history.
+	if t.FindSegment(getLastSource(record)) == nil {
+		return nil
+	}
 	for entry := range t.ScanEntriesAbove(record.Bucket, record.Key, 0) {
 		if other := entry.Object; other != nil && other.PartList != 0 && t.FindLastSource(other.Head, other.PartList) == getLastSource(record) &&
 			slices.Equal(slices.Collect(t.ScanListedSegments(other.PartList)), sourceIDs) {
@@ -436,12 +441,12 @@ func (t *Rules) findOtherCompletion(record *schema.LockRecord) *schema.ObjectRec
 }
 
 // findExistingPartList returns the list that the missing version of record would share with other versions, or that it had when the backup
-// retired it, or 0.
-func (t *Rules) findExistingPartList(record *schema.LockRecord) uint64 {
+// retired it, or 0. other is the result of findOtherCompletion.
+func (t *Rules) findExistingPartList(record *schema.LockRecord, other *schema.ObjectRecord) uint64 {
 	if references := t.ListReferences(getLastSource(record)); len(references) > 0 {
 		return references[0].PartList
 	}
-	if other := t.findOtherCompletion(record); other != nil {
+	if other != nil {
 		return other.PartList
 	}
 	if original := t.findOriginal(record); original != nil {
@@ -482,7 +487,7 @@ func (t *Rules) conflictsWithBackup(record *schema.LockRecord) bool {
 	if len(sourceIDs) == 0 {
 		return false
 	}
-	if partList := t.findExistingPartList(record); partList != 0 {
+	if partList := t.findExistingPartList(record, t.findOtherCompletion(record)); partList != 0 {
 		return !slices.Equal(slices.Collect(t.ScanListedSegments(partList)), sourceIDs)
 	}
 	uploadKey := cmp.Or(record.OriginalKey, record.Key)
@@ -531,7 +536,7 @@ func (t *Rules) canAddExtraOwners(record *schema.LockRecord, foreignIDs []segmen
 
 // addExtraOwners precedes the insertion of a version that has no conflict. Each of its foreign sources then outlasts one more owner.
 func (t *Rules) addExtraOwners(record *schema.LockRecord) {
-	if len(record.Segments) == 1 || t.findExistingPartList(record) != 0 {
+	if len(record.Segments) == 1 || t.findExistingPartList(record, t.findOtherCompletion(record)) != 0 {
 		return
 	}
 	for _, id := range t.listForeignSources(record) {

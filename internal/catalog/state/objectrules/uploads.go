@@ -145,6 +145,7 @@ func (t *Rules) CompleteUpload(request *catalog.CompleteUploadRequest) error {
 	upload.Upload.Completion = &catalog.Completion{Version: object.GetSummary(), PartsHash: partsHash}
 	upload.Upload.Completion.PartIDsHash = new(queries.HashPartIDs(selected))
 	upload.Upload.Metadata, upload.Charges, upload.ExtentCount = catalog.SegmentRecord{}, nil, 0
+	upload.PieceCount = 0
 	t.StoreRecord(completedKey, upload)
 	return nil
 }

@@ -76,6 +76,9 @@ func (t *Rules) countUpload(bucket *schema.BucketRecord, upload *schema.UploadRe
 func (t *Rules) countPart(upload *schema.UploadRecord, part *schema.PartRecord, sign int64) {
 	upload.Charges = queries.AddCharge(upload.Charges, part.Charge.Lab, sign*part.Charge.Bytes)
 	t.countUploadBytes(part.Charge.Lab, sign*part.Charge.Bytes)
+	if part.Appended != nil && t.HasFormat6() {
+		upload.PieceCount = max(0, upload.PieceCount+int(sign)*len(part.Appended.Pieces))
+	}
 }
 
 func (t *Rules) countUploadBytes(lab string, bytes int64) {

@@ -53,6 +53,12 @@ func (v *View) GetSigner(key identity.PublicKey) (signer schema.SignerRecord) {
 	return signer
 }
 
+// IsBeingRevoked reports whether an unfinished withdrawal covers checked. The grant is then not in force, whatever its signer's certificate.
+func (v *View) IsBeingRevoked(checked *grant.Grant) bool {
+	var withdrawal schema.WithdrawalRecord
+	return v.LoadRecord(schema.MakeWithdrawalKey(checked.SignerKey), &withdrawal) && withdrawal.Covers(checked.Bucket)
+}
+
 // FindGrant returns nil for an unknown grant.
 func (v *View) FindGrant(bucket string, id grant.ID) *catalog.GrantRecord {
 	if record := new(catalog.GrantRecord); v.LoadRecord(schema.MakeGrantKey(bucket, id), record) {

@@ -15,6 +15,28 @@ const (
 	TableSigner         = 'S' // public key -> SignerRecord
 )
 
+// TableWithdrawal maps a public key to its WithdrawalRecord. It is empty before format 6.
+const TableWithdrawal = 220
+
+// WithdrawalRecord exists while ticks revoke the grants of a key that has lost the admin permission of buckets.
+type WithdrawalRecord struct {
+	// Buckets says for which buckets it has. The entry identity.AllBuckets applies to those without an entry.
+	Buckets map[string]bool `cbor:"1,keyasint"`
+	// The revocation continues in NextBucket, after LastGrantID if that is set.
+	NextBucket  string `cbor:"2,keyasint,omitempty"`
+	LastGrantID []byte `cbor:"3,keyasint,omitempty"`
+}
+
+// Covers reports whether the key's grants in bucket are to be revoked.
+func (r *WithdrawalRecord) Covers(bucket string) bool {
+	isCovered, hasEntry := r.Buckets[bucket]
+	return isCovered || !hasEntry && r.Buckets[identity.AllBuckets]
+}
+
+func MakeWithdrawalKey(key identity.PublicKey) []byte {
+	return append(MakeKey(TableWithdrawal), key[:]...)
+}
+
 // RevocationSurveyKey exists from a restore until the leader has collected the revocations that the backup lacks.
 var RevocationSurveyKey = []byte{'U'}
 

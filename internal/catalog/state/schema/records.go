@@ -8,6 +8,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
+	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/topology"
 )
 
@@ -141,6 +142,8 @@ type UploadRecord struct {
 	Stream *StreamRecord `cbor:",omitempty"`
 	// Account is set for a stream that has started in format 6. Any other stream has no charges.
 	Account *StreamAccount `cbor:"130,keyasint,omitempty"`
+	// PieceCount counts the pieces of the parts that were registered in format 6.
+	PieceCount int `cbor:"220,keyasint,omitempty"`
 	// CreationPosition is set for a multipart upload that has started in format 6.
 	CreationPosition catalog.Position `cbor:"230,keyasint,omitempty"`
 }
@@ -167,6 +170,8 @@ type Task struct {
 	EndedMember  *segment.ID      `cbor:"160,keyasint,omitempty"`
 	EmptyCopySet *segment.ID      `cbor:"161,keyasint,omitempty"`
 	Unlogged     *UnloggedVersion `cbor:"162,keyasint,omitempty"`
+	// WithdrawnSigner has a WithdrawalRecord.
+	WithdrawnSigner *identity.PublicKey `cbor:"220,keyasint,omitempty"`
 	// TagsOf is set if Segment holds tags that a backup may have. It is the head of their version, and needs format 6.
 	TagsOf segment.ID `cbor:"140,keyasint,omitzero"`
 	// UncheckedLockRange holds entries of the lock log from before format 6.
