@@ -22,6 +22,8 @@ const (
 	failedPollDelay = 500 * time.Millisecond
 	// A watch for which the voters have no room pauses for 1 to 3 times minRefusedPollDelay.
 	minRefusedPollDelay = changelog.MaxWait / 4
+	// minBusyPollDelay replaces it if their cores are saturated too. 100,000 watches then send each voter under 1,000 requests per second.
+	minBusyPollDelay = changelog.MaxWait
 )
 
 // ListChanges returns a page on which two voters agree. Unless it is truncated, it has every change from before the call.
@@ -48,15 +50,17 @@ func (c *Client) AwaitChanges(ctx context.Context, request changelog.Request) *c
 	}
 	var pages []*changelog.Page
 	overloadedCount := 0
+	minPause := minBusyPollDelay
 	for range voters {
 		answer := <-answers
 		if answer.isOverloaded {
 			overloadedCount++
+			minPause = min(minPause, answer.minPause)
 		}
 		// One such refusal may be a lie that hides a gap.
 		if overloadedCount == agreeingVoterCount {
 			cancel()
-			return pauseWatch(ctx, *request.After)
+			return pauseWatch(ctx, *request.After, minPause)
 		}
 		page := answer.page
 		if page == nil || page.Next.Sequence < request.After.Sequence && !page.HasGap {
@@ -91,8 +95,8 @@ func (c *Client) selectPolledVoters() []topology.ServerID {
 }
 
 // pauseWatch returns a page without changes after a random delay, or nil if ctx ends first.
-func pauseWatch(ctx context.Context, cursor changelog.Cursor) *changelog.Page {
-	if wait.Sleep(ctx, minRefusedPollDelay+rand.N(2*minRefusedPollDelay)) != nil {
+func pauseWatch(ctx context.Context, cursor changelog.Cursor, minPause time.Duration) *changelog.Page {
+	if wait.Sleep(ctx, minPause+rand.N(2*minPause)) != nil {
 		return nil
 	}
 	return &changelog.Page{Next: cursor}
@@ -102,12 +106,17 @@ func pauseWatch(ctx context.Context, cursor changelog.Cursor) *changelog.Page {
 type pollAnswer struct {
 	page         *changelog.Page
 	isOverloaded bool
+	// minPause is set if isOverloaded is.
+	minPause time.Duration
 }
 
 func (c *Client) pollVoter(ctx context.Context, voter topology.ServerID, request *changelog.AwaitRequest) pollAnswer {
 	reply, err := newCall(c, changelog.AwaitEndpoint, request, toAnyVoter).sendRequest(ctx, ctx, voter, request)
+	if changelog.IsBusyVoterError(err) {
+		return pollAnswer{isOverloaded: true, minPause: minBusyPollDelay}
+	}
 	if err != nil {
-		return pollAnswer{isOverloaded: errcode.GetCode(err) == errcode.Overloaded}
+		return pollAnswer{isOverloaded: errcode.GetCode(err) == errcode.Overloaded, minPause: minRefusedPollDelay}
 	}
 	c.observeMapVersion(reply.MapVersion)
 	c.storeLeader(reply.Leader)

@@ -3,6 +3,7 @@ package changelog
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/tinmoor/coset/internal/catalog"
@@ -16,6 +17,16 @@ const (
 	// MaxWait is how long a voter holds a request to AwaitEndpoint.
 	MaxWait = 20 * time.Second
 )
+
+const busyVoterText = "the slots for watches at this voter are taken, and its cores are saturated"
+
+// ErrBusyVoter is the refusal of a request to AwaitEndpoint after which a watcher makes a longer pause.
+var ErrBusyVoter = errcode.New(errcode.Overloaded, busyVoterText)
+
+// IsBusyVoterError reports whether err is ErrBusyVoter of any process.
+func IsBusyVoterError(err error) bool {
+	return errcode.GetCode(err) == errcode.Overloaded && strings.Contains(err.Error(), busyVoterText)
+}
 
 // The RPCs of the change log.
 var (

@@ -26,6 +26,11 @@ func registerHandler[Request, Value any](s *Service, endpoint transport.Endpoint
 
 func registerInQueue[Request, Value any](s *Service, entry entryQueues, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
 	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) {
+	s.options.Server.Register(endpoint.Method, newAuditedHandlers(s, entry, endpoint, handler))
+}
+
+func newAuditedHandlers[Request, Value any](s *Service, entry entryQueues, endpoint transport.Endpoint[Request, catalog.Reply[Value]],
+	handler func(context.Context, *identity.Peer, *Request) (*Value, error)) transport.Handlers {
 	handler = withGrants(s, handler)
 	auditedHandler := func(ctx context.Context, peer *identity.Peer, request *Request) (*Value, error) {
 		value, err := handler(withLab(ctx, peer), peer, request)
@@ -34,7 +39,7 @@ func registerInQueue[Request, Value any](s *Service, entry entryQueues, endpoint
 		}
 		return value, err
 	}
-	s.options.Server.Register(endpoint.Method, s.admission.cores.Protect(nil, newReplyHandler(s, entry, endpoint, auditedHandler)))
+	return s.admission.cores.Protect(nil, newReplyHandler(s, entry, endpoint, auditedHandler))
 }
 
 // newReplyHandler wraps the result of handler in a catalog.Reply. errcode.ErrNotLeader becomes a

@@ -20,6 +20,7 @@ import (
 	"github.com/tinmoor/coset/internal/lineage"
 	"github.com/tinmoor/coset/internal/share/survey"
 	"github.com/tinmoor/coset/internal/topology"
+	"github.com/tinmoor/coset/internal/transport"
 )
 
 func (s *Service) registerVersionQueries() {
@@ -129,12 +130,21 @@ func (s *Service) registerChangeQueries() {
 			return changefeed.ReadPage(s.grants.NewDecision(view), peer, request)
 		})
 	// A watch would hold its slot for the whole long poll, so the feed has its own bounds.
-	registerInQueue(s, entryQueues{}, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
+	handlers := newAuditedHandlers(s, entryQueues{}, changelog.AwaitEndpoint, func(ctx context.Context, peer *identity.Peer, request *changelog.AwaitRequest) (*changelog.Page, error) {
 		if s.controller.Load() != nil {
 			return nil, errNotServing
 		}
 		return s.changes.AwaitChanges(ctx, peer, request.Request)
 	})
+	// On a busy voter, a watch without a slot gets no goroutine and no read. The meter still counts it.
+	inline := func(ctx context.Context, request *transport.Request) (transport.Response, error) {
+		response, err := handlers.Inline(ctx, request)
+		if s.admission.cores.IsBusy() && !s.changes.HasWaiterSlot(request.Peer) {
+			return transport.Response{}, changelog.ErrBusyVoter
+		}
+		return response, err
+	}
+	s.options.Server.Register(changelog.AwaitEndpoint.Method, transport.Handlers{Inline: inline, Blocking: handlers.Blocking})
 }
 
 // handleLockLog needs ReadIndex only for a range that this voter has not applied yet, because an applied entry is committed.

@@ -28,8 +28,8 @@ type Machine struct {
 	OnRead func(*catalog.AuditRecord, catalog.CallID)
 	// OnPosition, if set, receives the published position, and whether a command since the last call had a Position. It must not block.
 	OnPosition func(applied catalog.Position, hasClockReading bool)
-	// OnChanges, if set, receives the buckets whose published change log has grown or ended. It must not block, or keep the slice.
-	OnChanges func(buckets []string)
+	// OnChanges, if set, receives the published AppliedState.ChangedKeys. It must not block.
+	OnChanges func([]catalog.KeyReference)
 	// OnSparseRange, if set, receives a range whose deleted records have slowed a command down. It must not block.
 	OnSparseRange func(*queries.KeyRange)
 
@@ -104,10 +104,10 @@ func (m *Machine) loadState(reader pebble.Reader) error {
 func (m *Machine) Publish() {
 	m.grantGeneration.Store(m.applied.GrantGeneration)
 	m.publishPosition()
-	if m.OnChanges != nil && len(m.applied.ChangedBuckets) > 0 {
-		m.OnChanges(m.applied.ChangedBuckets)
+	if m.OnChanges != nil && len(m.applied.ChangedKeys) > 0 {
+		m.OnChanges(m.applied.ChangedKeys)
 	}
-	m.applied.ChangedBuckets = m.applied.ChangedBuckets[:0]
+	m.applied.ChangedKeys = nil
 	m.nextPublication.Wake()
 	previous := m.published.Load()
 	if m.applied.Cluster == nil || previous != nil && previous.Map == &m.applied.Cluster.Map {

@@ -68,6 +68,9 @@ func runBenchmark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := startWatches(ctx, labs); err != nil {
+		return err
+	}
 	(&load{labs: labs, server: server, phases: phases}).runPhases(ctx)
 	for _, phase := range phases {
 		fmt.Println(phase.formatResult())

@@ -33,10 +33,14 @@ const (
 	auditedWatchCount = 65_536
 	// maxScannedCount bounds the work for a page of a prefix with few changes.
 	maxScannedCount = 10_000
+	// maxRereadCount is the number of skipped changes at which a request without a waiter slot gets a new cursor instead of a refusal.
+	maxRereadCount = 16
 	// auditInterval is how often a voter records a watch that goes on.
 	auditInterval = time.Hour
-	// signalCount is the number of signals that the buckets share, by hash.
-	signalCount = 4096
+	// signalCount is the number of signals that the directories of all buckets share, by hash.
+	signalCount = 65_536
+	// endSignalCount is that number for the ends of the buckets' logs.
+	endSignalCount = 256
 )
 
 var seed = maphash.MakeSeed()
@@ -60,6 +64,7 @@ type Options struct {
 type Feed struct {
 	Options
 	signals    [signalCount]wait.Broadcast
+	endSignals [endSignalCount]wait.Broadcast
 	waiters    waiterSlots
 	polls      *fairqueue.Queue
 	auditTimes *lru.Cache[watch, time.Time]
@@ -78,15 +83,44 @@ func New(options Options) *Feed {
 	}
 }
 
-func (f *Feed) findSignal(bucket string) *wait.Broadcast {
-	return &f.signals[maphash.String(seed, bucket)%signalCount]
+// signalKey names the changes below a directory, which is empty or ends in a slash, or the end of the bucket's log.
+type signalKey struct {
+	bucket, directory string
+	isEnd             bool
 }
 
-// WakeWaiters is state.Machine.OnChanges.
-func (f *Feed) WakeWaiters(buckets []string) {
-	for _, bucket := range buckets {
-		f.findSignal(bucket).Wake()
+func (f *Feed) findSignal(key signalKey) *wait.Broadcast {
+	if key.isEnd {
+		return &f.endSignals[maphash.String(seed, key.bucket)%endSignalCount]
 	}
+	return &f.signals[maphash.Comparable(seed, key)%signalCount]
+}
+
+// WakeWaiters is state.Machine.OnChanges. It wakes only the watches of each key's directories, because each one then reads the database.
+func (f *Feed) WakeWaiters(changedKeys []catalog.KeyReference) {
+	for _, changed := range changedKeys {
+		f.findSignal(signalKey{bucket: changed.Bucket, isEnd: changed.Key == ""}).Wake()
+		for index := range len(changed.Key) {
+			if changed.Key[index] == '/' {
+				f.findSignal(signalKey{bucket: changed.Bucket, directory: changed.Key[:index+1]}).Wake()
+			}
+		}
+	}
+}
+
+// watchSignals returns channels that a change under the request's prefix closes, and the end of its log.
+func (f *Feed) watchSignals(request *changelog.Request) (changed, ended <-chan struct{}) {
+	directory := request.Prefix[:strings.LastIndexByte(request.Prefix, '/')+1]
+	changed = f.findSignal(signalKey{bucket: request.Bucket, directory: directory}).Watch()
+	ended = f.findSignal(signalKey{bucket: request.Bucket, isEnd: true}).Watch()
+	return changed, ended
+}
+
+// HasWaiterSlot reports whether AwaitChanges would hold a request of peer.
+func (f *Feed) HasWaiterSlot(peer *identity.Peer) bool {
+	f.waiters.mutex.Lock()
+	defer f.waiters.mutex.Unlock()
+	return f.waiters.hasSlotLocked(peer.Name)
 }
 
 type withoutWaitingKey struct{}
@@ -105,16 +139,17 @@ func (f *Feed) AwaitChanges(ctx context.Context, peer *identity.Peer, request ch
 	timer := time.NewTimer(changelog.MaxWait)
 	defer timer.Stop()
 	for {
-		changed := f.findSignal(request.Bucket).Watch()
+		changed, ended := f.watchSignals(&request)
 		page, err := f.readAuditedPage(ctx, peer, &request)
 		if err != nil || !page.IsEmpty() {
 			return page, err
 		}
+		request.After = &page.Next
 		select {
 		case <-changed:
-			request.After = &page.Next
+		case <-ended:
 		case <-timer.C:
-			return page, nil
+			return f.readAuditedPage(ctx, peer, &request) // The cursor passes the changes of other directories.
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -130,6 +165,10 @@ func (f *Feed) pollChanges(ctx context.Context, peer *identity.Peer, request *ch
 	}
 	defer release()
 	page, err := f.readAuditedPage(ctx, peer, request)
+	// A refusal leaves the watcher's cursor, so each of its requests would read the same changes of other prefixes again.
+	if err == nil && page.IsEmpty() && request.After != nil && page.Next.Sequence >= request.After.Sequence+maxRereadCount {
+		page.IsTruncated = true
+	}
 	if err == nil && page.IsEmpty() {
 		return nil, errcode.New(errcode.Overloaded, "the %d slots for watches at this voter, or this connection's part of them, are taken; raise its memory_limit", f.waiters.slotCount)
 	}

@@ -1,6 +1,8 @@
 package changefeed
 
 import (
+	"context"
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/codec"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 )
 
@@ -53,7 +56,63 @@ func TestPagesJoinWithoutAGapAndATrimmedCursorHasOne(t *testing.T) {
 		}
 		require.Equal(t, []any{expected[prefix], expectedPageCount, last}, []any{changes, pageCount, page.Next})
 	}
+	feed := New(Options{
+		Check: func(_ context.Context, check func(*grantaccess.Decision) error) error {
+			return check(&grantaccess.Decision{View: &queries.View{Reader: database}})
+		},
+		Admit:         func(context.Context) (func(), error) { return func() {}, nil },
+		RecordListing: func(context.Context, *identity.Peer, *changelog.Request) error { return nil },
+	})
+	pollWithoutSlot := func(skippedCount uint64) (*changelog.Page, error) {
+		peer := identity.NewClientPeer("lab", identity.Grants{bucket: identity.List})
+		after := &changelog.Cursor{Origin: last.Origin, Sequence: end - skippedCount}
+		return feed.AwaitChanges(t.Context(), &peer, changelog.Request{Bucket: bucket, Prefix: "idle", After: after})
+	}
+	_, err = pollWithoutSlot(maxRereadCount - 1)
+	require.ErrorIs(t, err, errcode.ErrOverloaded)
+	page, err := pollWithoutSlot(maxRereadCount)
+	require.NoError(t, err)
+	require.Equal(t, &changelog.Page{Next: last, IsTruncated: true}, page)
 	for _, sequence := range []uint64{start - 1, end + 1} {
 		require.Equal(t, &changelog.Page{Next: last, HasGap: true}, readPage("", &changelog.Cursor{Origin: last.Origin, Sequence: sequence}))
 	}
+}
+
+func isClosed(signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}
+
+// countWokenWatches returns how many of the watches of prefixes a change of key wakes.
+func countWokenWatches(key string, prefixes ...string) (wokenCount int) {
+	feed := New(Options{})
+	var signals [][2]<-chan struct{}
+	for _, prefix := range prefixes {
+		changed, ended := feed.watchSignals(&changelog.Request{Bucket: "genomes", Prefix: prefix})
+		signals = append(signals, [2]<-chan struct{}{changed, ended})
+	}
+	feed.WakeWaiters([]catalog.KeyReference{{Bucket: "genomes", Key: key}})
+	for _, pair := range signals {
+		if isClosed(pair[0]) || isClosed(pair[1]) {
+			wokenCount++
+		}
+	}
+	return wokenCount
+}
+
+func TestChangeWakesOnlyTheWatchesOfItsDirectories(t *testing.T) {
+	const key = "runs//2026/é.bam"
+	for length := range len(key) + 1 {
+		require.Equal(t, 1, countWokenWatches(key, key[:length]), key[:length])
+	}
+	var otherPrefixes []string
+	for index := range 1000 {
+		otherPrefixes = append(otherPrefixes, fmt.Sprintf("runs/%d/", index))
+	}
+	require.Equal(t, len(otherPrefixes), countWokenWatches("", otherPrefixes...), "the end of the log")
+	require.Less(t, countWokenWatches(key, otherPrefixes...), 10, "directories share signals by hash")
 }

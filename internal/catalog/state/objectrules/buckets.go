@@ -77,7 +77,7 @@ func (t *Rules) DeleteBucket(name string) error {
 	t.DeleteRecord(schema.MakeNameKey(schema.TableBucket, name))
 	t.DeleteRecord(schema.MakeNameKey(schema.TableCORS, name))
 	t.dropChanges(bucket, bucket.Changes.End)
-	t.markBucketChanged(name)
+	t.ChangedKeys = append(t.ChangedKeys, catalog.KeyReference{Bucket: name})
 	t.storeExpiryRules(bucket, new(catalog.ExpiryRules))
 	t.logBucketDeletion(bucket)
 	t.Counters.Totals.BucketCount--

@@ -27,13 +27,7 @@ func (t *Rules) storeChange(bucket *schema.BucketRecord, kind changelog.Kind, ke
 		Sequence: bounds.End, Kind: kind, Key: key, Version: catalog.GetTag(object.Head), TagsID: object.GetTagsID(), Size: object.Size,
 		Time: t.Counters.Time, ModifiedAt: object.ModifiedAt,
 	})
-	t.markBucketChanged(bucket.Name)
-}
-
-func (t *Rules) markBucketChanged(bucket string) {
-	if count := len(t.ChangedBuckets); count == 0 || t.ChangedBuckets[count-1] != bucket {
-		t.ChangedBuckets = append(t.ChangedBuckets, bucket)
-	}
+	t.ChangedKeys = append(t.ChangedKeys, catalog.KeyReference{Bucket: bucket.Name, Key: key})
 }
 
 func (t *Rules) scheduleChangeTrim(bucket *schema.BucketRecord) {

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/state/queries"
 	"github.com/tinmoor/coset/internal/catalog/state/schema"
 	"github.com/tinmoor/coset/internal/topology"
@@ -17,6 +18,6 @@ type AppliedState struct {
 	HasClockReading bool
 	// GrantGeneration is not stored. It rises with every change of the grants or their signers, and with every load.
 	GrantGeneration uint64
-	// ChangedBuckets names the buckets whose change log has grown or ended since the state was last published. It may repeat names.
-	ChangedBuckets []string
+	// ChangedKeys has the keys that have entered a change log since the state was last published, and an empty key for a log that has ended.
+	ChangedKeys []catalog.KeyReference
 }
