@@ -57,10 +57,10 @@ With `-request-cost 0 -duration 2s`, the modelled disks carry the highest rate t
 | A refresh of the map gets 10 s after one that has timed out | Not measured alone |
 | [Bounded entry queues](../../internal/catalog/README.md#overload) | No gain alone, and their refusals cost requests unless clients back off. They bound the memory and the waiters for Raft's mutex, and keep the servers' queries from using Raft's reserve of request memory |
 
-## What remains
+## What the queues left
 
-While the voters' cores stay saturated, Raft's messages wait in Go's scheduler behind the read loops of all labs. A refusal costs as much as a lookup, so no queue of the voter helps.
-`TestKnownBugSaturatedCoresDelayTheQueriesOfServers` shows it. That probably also explains the [slow listings](../bugs/catalog/listings-time-out-under-overload.md) and the [lost quorum](../bugs/catalog/overload-costs-quorum.md) on saturated machines.
+While the voters' cores stayed saturated, Raft's messages waited in Go's scheduler behind the read loops of all labs. A refusal costs as much as a lookup, so no queue of the voter helps.
+That probably also explains the [slow listings](../bugs/catalog/listings-time-out-under-overload.md) and the [lost quorum](../bugs/catalog/overload-costs-quorum.md) on saturated machines.
 At twice the cores' capacity for 12 s, with 60 labs and 10 ms, the goodput was 121 per second against a roofline of about 128, but the term rose and 14% of the operations failed. That is about the share of the commits.
 
 | Option | Verdict |
@@ -75,3 +75,35 @@ With most voters replaced, a new client now falls back only after its dials, and
 `TestThreeLiarsLoseNoFileOverPartlyWrongMoves`, whose client has a round trip of 400 ms and a timeout of 2 s, failed in 8 of 16 runs, against none of 12 before. Preferring the voters that an answer named left 4 of 14.
 The fallback now first asks those that the answer named and that the client already knew, because it has dialed them.
 With that, 28 of 28 runs passed.
+
+## Saturated cores, with real processes
+
+The ten voters of `coset dev` ran with `GOMAXPROCS=2` on two cores together, and `test/benchmark/overload` offered 87% lookups and 13% commits from 1,000 clients. They carry about 1,100 operations per second.
+Other work kept the machine's load average at 70 to 500 and took a varying part of those cores, so each figure is one noisy run. Runs in which the generator was starved are left out.
+
+| Version, at twice the capacity | Goodput per second | A server's query, p50 | Leader | Afterwards |
+|---|---|---|---|---|
+| Before, from 1.4 to 2.7 times | 20 to 270 | Timed out | Changed | Commits still failed after 12 s |
+| Permits and refusals, under `Admit` | 1,150 to 1,250 | 0.5 to 0.6 s | Kept | Normal within 5 s |
+| The same, with callers that wait | 670 to 1,200 | 1.5 to 6 s | Changed in 1 of 2 runs | Normal after 20 s |
+| The same, with clients that ask for no permit | Under 150 | Timed out | Changed in 2 of 2 | |
+| With turns; callers that wait | 970 to 1,530 | 0.3 s | Kept | |
+| With turns; no permits | 190 to 410 | 0.7 to 0.8 s | Kept | |
+| **Final**, under `Admit`, at 2,400 per second | 910 to 1,140, against 1,100 to 1,130 at 1,200 per second | 0.2 to 0.4 s | Kept | The p50 was normal within 5 s, and the p99 within 10 s |
+| **Final**, no permits | 60 to 110 | 0.9 to 5.5 s, and 8 of 60 timed out | Kept | |
+
+- **The signal is the wait since the kernel received the request** (`TCP_INFO`). The backlog is in epoll's list and Go's run queues, where no counter of the voter sees it. A wait counts only if enough requests of labs
+  passed meanwhile, so a paused or starved process refuses nothing. With one count for both limits, slow cores reached them together, and the model's goodput was 83 instead of 148 per second.
+- **A refusal is not as costly as a lookup.** That was the model's assumption. Reading and answering take about a fifth of a voter's time. But a lookup has eight requests, and its refusal caused a fallback, so the client asks one voter first.
+- **Refusals alone did not protect Raft.** The backlog moved to Raft's mutex, for which 6,700 handlers waited, and the read loops then looked prompt. The turns bound the handlers that start in one round of the scheduler. They apply only while the voter is busy,
+  so they cost no peak rate, which was the objection to slots for read loops.
+- **Rejected without a trial:** a shedding level that the voters publish. A client with one operation in 3 s would act on an old one.
+
+**Cost.** One more round trip per operation during an overload, and one system call per request. Near the capacity `Admit` refuses a few percent of the operations.
+
+## What remains
+
+- Clients of 0.5.0 repeat and multiply refused requests until the refusals take the cores. The leader stayed, but the goodput did not.
+- Callers without `Admit` keep their backlog for up to their timeout, so the latency is normal only once that has drained.
+- The limits count requests, so a voter whose requests take tens of milliseconds each delays a server's query by seconds. `TestKnownBugSaturatedCoresDelayTheQueriesOfServers` shows it, with 40 ms.
+- Share traffic and handshakes are not metered.

@@ -5,9 +5,11 @@ import (
 	"crypto/rand"
 	"io"
 	"path"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tinmoor/coset"
@@ -15,6 +17,7 @@ import (
 	"github.com/tinmoor/coset/internal/clustertest/clienttest"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/config"
+	"github.com/tinmoor/coset/internal/server"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/vfsfile"
 )
@@ -71,6 +74,45 @@ func TestPurgeWaitsForFailedUploadButNotForRunningOne(t *testing.T) {
 		// The catalog knows the stream's extent, so the purge ends it.
 		require.Contains(t, f.runCommand(0, "rm", "--purge", bucket+"/patient"), "1 unfinished uploads")
 		require.Zero(t, f.countHeldShares(clustertest.AllServers))
+	})
+}
+
+func TestPurgeOutlastsItsTimeoutForAFailedUpload(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: time.Minute, SweepInterval: time.Hour}, func(t *testing.T, f *fixture) {
+		f.writeUnregisteredShare("g01s01")
+		require.Contains(t, f.runCommand(4, "rm", "--purge", "--timeout", "1s", bucket+"/patient"), "idle or failed upload")
+		f.runCommand(3, "rm", "--purge", "--timeout", "5s", bucket+"/patient")
+		require.Zero(t, f.countHeldShares("g01s01"))
+	})
+}
+
+// slowListingFS delays each listing of the share directory, like that of a large store.
+type slowListingFS struct {
+	vfs.FS
+	delay *atomic.Int64
+}
+
+func (f slowListingFS) List(directory string) ([]string, error) {
+	if f.PathBase(directory) == "shares" {
+		time.Sleep(time.Duration(f.delay.Load()))
+	}
+	return f.FS.List(directory)
+}
+
+func TestPurgeOutlastsItsTimeoutForASearchOfTheShareDirectory(t *testing.T) {
+	var delay atomic.Int64
+	slowDownListings := func(id topology.ServerID, _ *config.Server, options *server.Options) {
+		if id == (topology.ServerID{Group: 1, Slot: 1}) {
+			options.FS = slowListingFS{options.FS, &delay}
+		}
+	}
+	runWithOptions(t, clustertest.Options{Timing: topology.Timing{SweepInterval: time.Hour}, ConfigureServer: slowDownListings}, func(t *testing.T, f *fixture) {
+		const listingDuration = 15 * time.Second
+		f.runCommand(3, "rm", "--purge", bucket+"/first")
+		delay.Store(int64(listingDuration))
+		startTime := time.Now()
+		f.runCommand(3, "rm", "--purge", "--timeout", "6s", bucket+"/patient")
+		require.Greater(t, time.Since(startTime), listingDuration)
 	})
 }
 

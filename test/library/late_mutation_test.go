@@ -76,7 +76,8 @@ func describeBucketState(t *testing.T, client *coset.Client, upload coset.Upload
 func TestLateMutationDoesNotFollowALaterOne(t *testing.T) {
 	t.Parallel()
 	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
-		lab, other := cluster.NewLab(clustertest.LabOptions{}), openClient(t, cluster, coset.Options{})
+		// A purge waits ten times the timeout for the shares of a failed put.
+		lab, other := cluster.NewLab(clustertest.LabOptions{}), openClient(t, cluster, coset.Options{Timeout: 3 * time.Second})
 		dialer := &clienttest.DelayingDialer{Dial: lab.DialContext}
 		sender, err := coset.Open(t.Context(), lab.ConfigPath, coset.Options{Timeout: 3 * time.Second, DialContext: dialer.DialContext})
 		require.NoError(t, err)

@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/errcode"
+	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/wait"
 )
 
@@ -149,8 +151,8 @@ func (c *Collector) checkSharesRegistered(ctx context.Context, bucket string, re
 		}
 		for _, statement := range statements {
 			if !isRegistered(statement) {
-				return errcode.New(errcode.Unavailable, "the server holds shares of an idle or failed upload to bucket %q, and erases them after %s "+
-					"without a renewal; repeat the purge with a timeout above that", bucket, c.getAbandonTimeout())
+				return shareapi.NewPendingErasureError(fmt.Sprintf(
+					"the server holds shares of an idle or failed upload to bucket %q, and erases them after %s without a renewal", bucket, c.getAbandonTimeout()))
 			}
 		}
 	}

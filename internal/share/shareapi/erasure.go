@@ -1,9 +1,11 @@
 package shareapi
 
 import (
+	"strings"
 	"time"
 
 	"github.com/tinmoor/coset/internal/coding/segment"
+	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/transport"
 )
 
@@ -14,6 +16,18 @@ const QuarantineDuration = 7 * 24 * time.Hour
 // request, and its disk has no byte of a share of the segments, nor of an unregistered segment of the bucket that is not being written.
 // The caller repeats it until then. It erases nothing by itself.
 var CheckErasure = transport.Endpoint[CheckErasureRequest, CheckErasureResponse]{Method: 0x120, Priority: transport.Bulk}
+
+const pendingErasureText = "that ends by itself, so repeat the purge, or give it a longer timeout"
+
+// NewPendingErasureError returns a refusal of CheckErasure whose cause ends without an operator. The caller then waits longer.
+func NewPendingErasureError(cause string) error {
+	return errcode.New(errcode.Unavailable, "%s; %s", cause, pendingErasureText)
+}
+
+// IsPendingErasureError reports whether err is a result of NewPendingErasureError in any process.
+func IsPendingErasureError(err error) bool {
+	return errcode.GetCode(err) == errcode.Unavailable && strings.Contains(err.Error(), pendingErasureText)
+}
 
 // CheckErasureRequest names up to MaxProbeCount segments of Bucket, for which the caller needs the write grant.
 type CheckErasureRequest struct {

@@ -3,11 +3,13 @@ package shareservice
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 
 	"github.com/tinmoor/coset/internal/codec"
 	"github.com/tinmoor/coset/internal/errcode"
 	"github.com/tinmoor/coset/internal/identity"
 	"github.com/tinmoor/coset/internal/share/shareapi"
+	"github.com/tinmoor/coset/internal/share/store"
 )
 
 func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, request *shareapi.CheckErasureRequest) (*shareapi.CheckErasureResponse, error) {
@@ -28,5 +30,9 @@ func (s *Service) handleCheckErasure(ctx context.Context, peer *identity.Peer, r
 	if err := s.options.WaitForDiskRegistration(ctx); err != nil {
 		return nil, err
 	}
-	return new(shareapi.CheckErasureResponse), s.options.Store.CheckErasedSince(request.Segments, requestedAt)
+	err = s.options.Store.CheckErasedSince(request.Segments, requestedAt)
+	if errors.Is(err, store.ErrSearching) {
+		return nil, shareapi.NewPendingErasureError(err.Error())
+	}
+	return new(shareapi.CheckErasureResponse), err
 }

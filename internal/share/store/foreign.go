@@ -20,6 +20,9 @@ import (
 // maxLockedFileCount bounds the files that a search examines while it holds maintenanceMutex.
 const maxLockedFileCount = 256
 
+// ErrSearching is wrapped by the result of CheckErasedSince while another call searches the share directory.
+var ErrSearching = errors.New("the server is still searching its share directory for added files")
+
 // foreignSearch is the state of checkNoForeignData. Its mutex is held during a search, and guards addedNames.
 type foreignSearch struct {
 	mutex wait.Mutex
@@ -39,7 +42,7 @@ func (s *Store) checkNoForeignData(since time.Time) error {
 		return nil
 	}
 	if !search.mutex.TryLock() {
-		return errcode.New(errcode.Unavailable, "the server is still searching its share directory for added files; repeat the purge with a longer timeout")
+		return errcode.New(errcode.Unavailable, "%w", ErrSearching)
 	}
 	defer search.mutex.Unlock()
 	if err := s.checkNoAddedFiles(search.addedNames); err != nil {

@@ -15,6 +15,9 @@
 | Segments of a bucket | Any number of delete markers | 10,000 per page |
 | Continued listing of versions | Every newer entry of the key | At most 30,000; more are refused |
 | Superseded segments | 1,000 references for each of 131,072 tasks | Each list once, and 524,288 reads |
+| Renewal of a certificate that has lost `admin` | Every bucket, and the grants of those that it has lost | 10,000; ticks continue, and a stored record keeps the remaining grants out of force |
+| Completion of a modified client | 10,000 parts of 32,768 pieces each | 1,048,576 pieces; more are refused at their registration |
+| A restore's merge of a multipart version | The key's whole history, up to four times | Nothing, unless the backup has the version's last source |
 | Retired disks | All; above 8 MiB every purge failed | 4,096 per page |
 
 Commands change only from format 6 on.
@@ -22,10 +25,9 @@ Commands change only from format 6 on.
 **Cost.** An interrupted deletion of a bucket has aborted some uploads and revoked some grants. A client of 0.5.0 gets exit code 4 for each step, and must repeat the command.
 
 **Remains.**
-- A modified client can register 10,000 parts of 32,768 pieces each, which the completion reads.
-- A restore reads every bucket, and its merge of a lost multipart version reads that key's history.
+- The pieces that an upload had before format 6 do not count toward its limit.
+- A restore reads every bucket, and its merge of a multipart version whose upload the backup has reads that key's history.
 - A late request reads one tombstone for each length of a purged key, at most 1,025, for each of its keys.
 - A recipient's request for 4,096 sources reads up to 1,000 names of each.
-- The renewal of a certificate that has lost `admin` reads every bucket, and the grants of those that it has lost.
 
-**Test.** `TestWorkIsBoundedWithMany...`, `TestListingOfVersionsRefusesAfterManyNewEntries`, `TestDeletesOfNewestVersionsRequestCompaction`.
+**Test.** `TestWorkIsBounded...`, `TestUploadRefusesPiecesBeyondItsLimit`, `TestListingOfVersionsRefusesAfterManyNewEntries`, `TestDeletesOfNewestVersionsRequestCompaction`.
