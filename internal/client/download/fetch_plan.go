@@ -122,12 +122,12 @@ func (p *fetchPlan) selectWithSpares(order []int, classes serverClasses) mrlrc.S
 	return healthy.Union(classes.slow.Subtract(classes.suspects).Subtract(classes.down).Subtract(classes.findFailedGroups(shape)))
 }
 
-// selectConnected returns the first shares of order that have rank k and need no dial, or none. Without them, a read that prefers
-// servers that have restarted would wait for dialedCallRoundTrips, and for a further round trip if they have lost their shares.
+// selectConnected returns the first shares of order that need no dial, with spares, or none if they lack rank k. Without them, a read that
+// prefers servers that have restarted would wait for dialedCallRoundTrips, and for a further round trip if they have lost their shares.
 func (p *fetchPlan) selectConnected(order []int, classes serverClasses) mrlrc.ShareSet {
 	excluded := p.unconnected.Union(classes.getUnhealthy())
 	connectedOrder := slices.DeleteFunc(slices.Clone(order), excluded.Has)
-	selected := p.code.GetShape().SelectIndependent(connectedOrder, p.code.GetDimension())
+	selected := p.code.GetShape().SelectIndependent(connectedOrder, p.code.GetDimension()+spareRank)
 	if !p.hasRank(selected) {
 		return mrlrc.ShareSet{}
 	}

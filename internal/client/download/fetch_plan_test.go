@@ -51,7 +51,9 @@ func TestFetchNeedsNoDialIfConnectedServersSuffice(t *testing.T) {
 		}
 		for restartedZone := range defaultShape.ZoneCount {
 			restarted := defaultShape.GetZoneShares(restartedZone)
-			connectedRank := defaultShape.GetRank(selectRequests(restarted).Subtract(restarted))
+			// The lookup has dialed two voters of the group, which may have lost their shares too.
+			voters := mrlrc.NewShareSet(restarted.ListIndexes()[13:]...)
+			connectedRank := defaultShape.GetRank(selectRequests(restarted.Subtract(voters)).Subtract(restarted))
 			require.GreaterOrEqual(t, connectedRank, code.GetDimension(), "reader in zone %d, restart in zone %d", zone, restartedZone)
 		}
 		require.Equal(t, preferred, selectRequests(defaultShape.GetAllShares()), "a new client in zone %d", zone)

@@ -14,7 +14,7 @@ Setting `randomizeScheduler` in `runtime/proc.go` with `go test -overlay` gives 
 4. On a long round trip a round has two probes. If both reached a late server, the startup ended, and the window then grew by a tenth per round.
 
 **Fix.** A probe in the startup adds at most the bytes that were delivered since the previous one. Only a round of five probes that are all delayed ends the startup. A window below 128 KiB
-has fragments of an eighth of it, and at least 4 KiB. A read with spares that would wait for a dial also asks connected servers that reach rank k.
+has fragments of an eighth of it, and at least 4 KiB. A read with spares that would wait for a dial also asks connected servers that reach rank k, with spares.
 
 | Code | Scheduler | Runs | Longest read: median; highest | Above 200 ms | Largest window |
 |---|---|---|---|---|---|
@@ -34,7 +34,7 @@ In the link model, with 100 seeds:
 | Steps of 1.5 times the deliveries, fragments of a quarter | 400; 440 ms | 53; 80 KiB |
 
 **Cost.** A window below 128 KiB sends up to four times as many messages. A server of 0.5.0 rounds a grant up to 16 KiB, so the smallest window can have 64 KiB in flight during an upgrade.
-A read after a restart of servers asks up to 11 more.
+A read after a restart of servers asks up to 14 more.
 
 **What remains.** Probes still met up to 99 ms in the test's first seconds.
 
