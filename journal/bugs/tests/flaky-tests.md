@@ -68,3 +68,22 @@ first burst seemed to have met no queue. The startup then multiplied the window 
 
 `TestStandbyPrimaryGetsItsSlotForUnreadableSegments` failed one CI run, and 7 of 24 repetitions, with 2 unreadable keys in place of 3. In each, the server that was to lack three shares had the first one. The test restarted it
 at once, while the writer was still open. The set-up now closes the writer first, and 40 of 40 repetitions passed. The assertions are unchanged.
+
+## Margins under a randomized scheduler
+
+Virtual time does not make a test deterministic: the leader, each client's order of voters and the order of goroutines vary. The race detector's build also randomizes the run queue, and some results then
+have [another distribution](../repair/startup-overfills-slow-link.md). A developer (a model) logged both sides of every comparison in 296 tests, with a patched copy of testify. The values of 79 varied.
+Those ran 6 to 26 times, mostly with `randomizeScheduler` set. After the fixes below, about 1,090 tests of the packages in virtual time ran once with it, and none failed.
+
+| Test | Runs | Result |
+|---|---|---|
+| `TestLookupDoesNotWaitForSlowVoters` | 23 | [2 failures](../catalog/lookup-waits-for-two-slow-voters.md) |
+| `TestWatchesBeyondTheMemoryOfTheVotersAreOnlyDelayed` | 14 | [1 failure](../catalog/watches-fill-their-connection.md) |
+| `TestVoterRefusesQueriesBeyondItsBoundAndServesOtherCallers` | 23 | [1 failure](cluster-starts-before-its-followers.md); otherwise at most 1.16 s of 1.5 |
+| `TestConcurrentLookupsShareTheSyncsOfTheSpool` | 26 | 27.4 to 28.9 ms, and once its bound of 31 ms, which is the sum of the longest waits |
+| `TestUploadKeepsQueueShortOnOneNarrowPath` | 26 | 91 to 100% of the link, against 85 |
+| `TestOpenEndedRangeNeitherCrawlsNorWastes` | 26 | 2.32 to 2.70 s, against 2.88 |
+| `TestDistantArbiterDoesNotCloseTheWindow` | 66 | 60 to 171 MB/s, against 40 |
+| `TestJoinFinishesAfterEveryVoterHasRestarted` | 26 | 3 or 4 terms, of 5 |
+
+These counts do not exclude a failure in one run of 500.
