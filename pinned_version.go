@@ -3,6 +3,7 @@ package coset
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"sync"
@@ -88,7 +89,23 @@ func (v *PinnedVersion) GetInfo() ObjectInfo { return v.info }
 // ReadMetadata returns the sealed metadata. It costs one round trip, once, and none after or during a read.
 func (v *PinnedVersion) ReadMetadata(ctx context.Context) (Metadata, error) {
 	trailer, err := v.version.ReadTrailer(ctx)
-	return maps.Clone(trailer.Metadata), err
+	return maps.Clone(trailer.Metadata), v.explainDenial(err)
+}
+
+// explainDenial returns the error of a read. A grant covers a superseded version only for a while, and a purged one not at all. The
+// servers then deny it although the grant is in force. That is ErrVersionExpired, as for any other reader.
+func (v *PinnedVersion) explainDenial(err error) error {
+	if v.grant == nil || !errors.Is(err, ErrPermission) {
+		return err
+	}
+	current, statErr := v.client.Stat(v.ctx, v.info.Bucket, v.info.Key)
+	if errors.Is(statErr, ErrNotFound) || statErr == nil && current.Version != v.info.Version {
+		return fmt.Errorf("%w; read the key again", ErrVersionExpired)
+	}
+	if errors.Is(statErr, ErrUnavailable) {
+		return statErr
+	}
+	return err
 }
 
 // NewRangeReader starts to fetch length bytes at offset, and does not block. A negative length, or one

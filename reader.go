@@ -43,9 +43,10 @@ func (r *Reader) GetInfo() ObjectInfo { return r.version.info }
 // Read implements io.Reader.
 func (r *Reader) Read(destination []byte) (int, error) {
 	if err := r.version.grant.getError(); err != nil {
-		return 0, err
+		return 0, r.version.explainDenial(err)
 	}
-	return r.reader.Read(destination)
+	count, err := r.reader.Read(destination)
+	return count, r.version.explainDenial(err)
 }
 
 // WriteTo implements io.WriterTo. It saves the copy that Read makes.
@@ -53,13 +54,16 @@ func (r *Reader) WriteTo(destination io.Writer) (int64, error) {
 	if r.version.grant != nil {
 		destination = grantedWriter{destination, r.version.grant}
 	}
-	return r.reader.WriteTo(destination)
+	count, err := r.reader.WriteTo(destination)
+	return count, r.version.explainDenial(err)
 }
 
 // WriteToAt writes the unread bytes to destination, from offset 0, with concurrent calls in any order.
 // It is faster than WriteTo if destination takes writes in parallel, as memory does and a buffered
 // file does not. After an error, destination holds authentic bytes with gaps.
-func (r *Reader) WriteToAt(destination io.WriterAt) error { return r.reader.WriteToAt(destination) }
+func (r *Reader) WriteToAt(destination io.WriterAt) error {
+	return r.version.explainDenial(r.reader.WriteToAt(destination))
+}
 
 // PauseReadAhead returns the number of unread bytes that have been requested from the servers, and requests no more until the
 // caller reads beyond them. A caller that reads exactly those bytes before Close discards nothing.

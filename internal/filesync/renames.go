@@ -3,6 +3,8 @@ package filesync
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/tinmoor/coset"
@@ -20,19 +22,28 @@ type VersionVisitor func(context.Context, coset.ObjectInfo) (isHandled bool, err
 // listing's cursor, or be in a page that it has already read.
 //
 // The bucket's change log shows a rename as a delete and a write, in either order. So after the delete of a version that the command has not
-// handled, the tracker visits every version of the same size that was written under the prefix since the command's start.
+// handled, the tracker visits every key under the prefix to which a version of the same size was written since the command's start.
 type RenameTracker struct {
 	client         *coset.Client
 	transfer       *TreeTransfer
 	bucket, prefix string
 	visit          VersionVisitor
 	cursor         coset.Cursor
-	// written holds the last write of each key that has a version from after the start.
-	written map[string]coset.Change
+	// written holds the keys that have a version from after the start.
+	written map[string]writtenKey
+	// handledSizes holds, by key, the sizes of the handled versions that have been deleted since. Another visit of that key replaces
+	// their results, so they are then missed after all.
+	handledSizes map[string][]int64
 
 	mutex sync.Mutex
 	// isHandled has the result of each visit, and is false for a version that was gone.
 	isHandled map[coset.VersionID]bool
+}
+
+// writtenKey is the last write of a key, and the sizes of all its writes. A renamed file may have been changed under its new key.
+type writtenKey struct {
+	last  coset.Change
+	sizes []int64
 }
 
 // NewRenameTracker must precede the command's listing of prefix.
@@ -43,7 +54,7 @@ func NewRenameTracker(client *coset.Client, transfer *TreeTransfer, bucket, pref
 	}
 	return &RenameTracker{
 		client: client, transfer: transfer, bucket: bucket, prefix: prefix, visit: visit, cursor: page.Next,
-		written: map[string]coset.Change{}, isHandled: map[coset.VersionID]bool{},
+		written: map[string]writtenKey{}, handledSizes: map[string][]int64{}, isHandled: map[coset.VersionID]bool{},
 	}, nil
 }
 
@@ -95,11 +106,13 @@ func (t *RenameTracker) readChanges(isFirstRound bool) (missedSizes map[int64]bo
 		for _, change := range page.Changes {
 			switch change.Kind {
 			case coset.ChangeWrite:
-				t.written[change.Key] = change
+				t.written[change.Key] = writtenKey{last: change, sizes: append(t.written[change.Key].sizes, change.Size)}
 			case coset.ChangeDelete:
 				delete(t.written, change.Key)
 				isHandled, isVisited := t.isHandled[change.Version]
-				if !isHandled && (isVisited || isFirstRound) {
+				if isHandled {
+					t.handledSizes[change.Key] = append(t.handledSizes[change.Key], change.Size)
+				} else if isVisited || isFirstRound {
 					missedSizes[change.Size] = true
 				}
 			}
@@ -108,12 +121,30 @@ func (t *RenameTracker) readChanges(isFirstRound bool) (missedSizes map[int64]bo
 	return missedSizes, nil
 }
 
-// listCandidates returns the written versions with one of sizes that were not visited. No visit may be running.
-func (t *RenameTracker) listCandidates(sizes map[int64]bool) (versions []coset.ObjectInfo) {
-	for key, change := range t.written {
-		if _, isVisited := t.isHandled[change.Version]; sizes[change.Size] && !isVisited {
-			versions = append(versions, coset.ObjectInfo{Bucket: t.bucket, Key: key, Version: change.Version, Size: change.Size})
+// listCandidates returns the last versions, unless they were visited, of the written keys that have had one of missedSizes. No visit may be running.
+func (t *RenameTracker) listCandidates(missedSizes map[int64]bool) (versions []coset.ObjectInfo) {
+	keysBySize := map[int64][]string{}
+	for key, written := range t.written {
+		for _, size := range written.sizes {
+			keysBySize[size] = append(keysBySize[size], key)
 		}
+	}
+	isListed := map[string]bool{}
+	pendingSizes := slices.Collect(maps.Keys(missedSizes))
+	for len(pendingSizes) > 0 {
+		size := pendingSizes[0]
+		pendingSizes = pendingSizes[1:]
+		for _, key := range keysBySize[size] {
+			last := t.written[key].last
+			if _, isVisited := t.isHandled[last.Version]; isVisited || isListed[key] {
+				continue
+			}
+			isListed[key] = true
+			versions = append(versions, coset.ObjectInfo{Bucket: t.bucket, Key: key, Version: last.Version, Size: last.Size})
+			pendingSizes = append(pendingSizes, t.handledSizes[key]...)
+			delete(t.handledSizes, key)
+		}
+		delete(keysBySize, size)
 	}
 	return versions
 }

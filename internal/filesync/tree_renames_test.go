@@ -5,6 +5,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -50,6 +52,57 @@ func TestTreeDownloadReachesAFileThatIsRenamedAfterItsListing(t *testing.T) {
 		require.NoError(t, TransferRemoteTree(t.Context(), io.Discard, client, source, &localfs.OutputDirectory{Path: directory}, nil, withoutPrefetch, download))
 		for _, name := range expectedNames {
 			require.FileExists(t, filepath.Join(directory, name))
+		}
+	})
+}
+
+// Each scenario changes the prefix after the visit of "first", and before that of "second".
+func TestTrackerKeepsEveryFileThatIsRenamedAndChanged(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		const bucket = clustertest.Bucket
+		client := clienttest.Open(t, cluster, coset.Options{})
+		renameKey := func(from, to string) {
+			source, err := client.OpenObject(t.Context(), bucket, from)
+			require.NoError(t, err)
+			defer source.Close()
+			_, err = client.Copy(t.Context(), source, bucket, to, coset.CopyOptions{Move: true})
+			require.NoError(t, err)
+		}
+		for prefix, test := range map[string]struct {
+			changeKeys    func(prefix string)
+			expectedSizes map[string]int64
+		}{
+			"rotated/": {func(prefix string) {
+				renameKey(prefix+"first", prefix+"archive")
+				renameKey(prefix+"second", prefix+"first")
+			}, map[string]int64{"archive": 1, "first": 2}},
+			"appended/": {func(prefix string) {
+				renameKey(prefix+"second", prefix+"final")
+				clienttest.PutData(t, client, prefix+"final", make([]byte, 3))
+			}, map[string]int64{"first": 1, "final": 3}},
+		} {
+			first := clienttest.PutData(t, client, prefix+"first", make([]byte, 1))
+			second := clienttest.PutData(t, client, prefix+"second", make([]byte, 2))
+			var mutex sync.Mutex
+			sizes := map[string]int64{}
+			transfer := NewTreeTransfer(t.Context(), io.Discard)
+			tracker, err := NewRenameTracker(client, transfer, bucket, prefix, func(ctx context.Context, version coset.ObjectInfo) (bool, error) {
+				current, err := client.Stat(ctx, bucket, version.Key)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if err == nil {
+					sizes[strings.TrimPrefix(version.Key, prefix)] = current.Size
+				}
+				return true, err
+			})
+			require.NoError(t, err)
+			require.NoError(t, tracker.StartVisit(first))
+			require.NoError(t, transfer.waitUntilIdle())
+			test.changeKeys(prefix)
+			require.NoError(t, tracker.StartVisit(second))
+			require.NoError(t, transfer.Finish(tracker.VisitRenamedFiles()))
+			require.Equal(t, test.expectedSizes, sizes, prefix)
 		}
 	})
 }

@@ -18,7 +18,8 @@ var errFileClaimed = errors.New("a key with other contents has the same file, th
 type fileClaims struct {
 	shards [64]struct {
 		mutex sync.Mutex
-		files map[claimedFile]struct{}
+		// files has the hash of the RequestedName under which each was claimed. A run may fetch the same key again.
+		files map[claimedFile]uint64
 	}
 }
 
@@ -26,20 +27,22 @@ type fileClaims struct {
 // others, inode tells such names apart.
 type claimedFile struct{ pathHash, inode uint64 }
 
-// claimFile calls replace, unless the file is claimed, and claims the result. With a nil replace, it claims the unchanged file.
+// claimFile calls replace, unless the file is claimed under another name, and claims the result. With a nil replace, it claims the unchanged file.
 func (c *fileClaims) claimFile(target *Destination, replace func() error) error {
 	directory, err := resolveName(target.root, filepath.Dir(target.name))
 	if err != nil {
 		return err
 	}
 	pathHash := xxh3.HashString(norm.NFC.String(strings.ToUpper(filepath.Join(directory, filepath.Base(target.name)))))
+	nameHash := xxh3.HashString(target.RequestedName)
 	shard := &c.shards[pathHash%uint64(len(c.shards))]
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if replace == nil {
 		replace = target.checkSameFile
 	} else if target.previous != nil {
-		if _, isClaimed := shard.files[claimedFile{pathHash, getInode(target.previous)}]; isClaimed {
+		claimedHash, isClaimed := shard.files[claimedFile{pathHash, getInode(target.previous)}]
+		if isClaimed && claimedHash != nameHash {
 			return target.WrapError(errFileClaimed)
 		}
 	}
@@ -49,9 +52,9 @@ func (c *fileClaims) claimFile(target *Destination, replace func() error) error 
 	}
 	if current != nil {
 		if shard.files == nil {
-			shard.files = map[claimedFile]struct{}{}
+			shard.files = map[claimedFile]uint64{}
 		}
-		shard.files[claimedFile{pathHash, getInode(current)}] = struct{}{}
+		shard.files[claimedFile{pathHash, getInode(current)}] = nameHash
 	}
 	return err
 }

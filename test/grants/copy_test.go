@@ -166,3 +166,18 @@ func TestRecipientReadsARenamedFileThatWasKeptAtItsGrant(t *testing.T) {
 		f.requireServed(f.GetConfig().CountShares(), segments...)
 	})
 }
+
+func TestRecipientOfAGrantInForceIsNotDeniedAVersionThatIsGone(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.owner.runCommand(0, "bucket versioning genomes on")
+		f.createGrant("shared/", "read", "1h")
+		f.owner.runCommand(0, "put - genomes/shared/purged")
+		object, err := f.visitor.client.OpenObject(f.Context(), bucket, "shared/purged")
+		require.NoError(f, err)
+		defer object.Close()
+		f.owner.runCommand(0, "rm --purge --force genomes/shared/purged")
+		_, err = object.ReadAt(make([]byte, 1), 0)
+		require.ErrorIs(f, err, coset.ErrVersionExpired)
+		require.NotErrorIs(f, err, coset.ErrPermission)
+	})
+}

@@ -19,6 +19,9 @@ A rename between two pages, to a key before the cursor, still hid the file. Each
 | `get -r`, `sync` | A visit of the new key, as `cp -r` has | They need the contents |
 | A mounted directory | The keys that were written meanwhile | It sorts the whole listing |
 
+Another tester found three gaps in the recursive commands. A file that was renamed and then changed had another size, and was omitted: the tracker now keeps all sizes of a key. The second visit of a rotated key
+replaced the only copy of its first version: that version then counts as missed. And a download took the second visit of a key for another key with the same file, and failed.
+
 **Cost.** A listing asks more voters while one key changes several times within a round trip. The recursive commands send two more queries.
 A listing of several pages reads its first page twice, and the change log beside each further one. It fails if that log has a gap, as after a restore.
 
@@ -27,5 +30,5 @@ Refusing the page would fail every long listing of a bucket in which programs wr
 
 `ls --reduced` and `rm -r` do not follow the log. A copy to a key before the cursor, followed by an overwrite of its source, is no rename in the log: the source's key is listed with its new version.
 
-**Tests.** `TestListingHasOneNameOfARenamedFile`, `TestTrackerVisitsFilesUnderTheirNewKeys`, `TestTreeCommandsReachARotatedFile`, `TestListAllHasEveryFileThatIsRenamedBetweenPages`,
+**Tests.** `TestListingHasOneNameOfARenamedFile`, `TestTrackerVisitsFilesUnderTheirNewKeys`, `TestTreeCommandsReachARotatedFile`, `TestTrackerKeepsEveryFileThatIsRenamedAndChanged`, `TestOutputDirectoryAcceptsASecondDownloadOfAKey`, `TestListAllHasEveryFileThatIsRenamedBetweenPages`,
 `TestTreeDownloadReachesAFileThatIsRenamedAfterItsListing`, `TestListingHasTheEntriesThatAreRenamedBetweenPages`
