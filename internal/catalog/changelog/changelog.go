@@ -18,7 +18,7 @@ const (
 	MaxWait = 20 * time.Second
 )
 
-const busyVoterText = "the slots for watches at this voter are taken, and its cores are saturated"
+const busyVoterText = "this voter limits watches while its cores are saturated"
 
 // ErrBusyVoter is the refusal of a request to AwaitEndpoint after which a watcher makes a longer pause.
 var ErrBusyVoter = errcode.New(errcode.Overloaded, busyVoterText)

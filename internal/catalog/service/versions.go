@@ -136,10 +136,10 @@ func (s *Service) registerChangeQueries() {
 		}
 		return s.changes.AwaitChanges(ctx, peer, request.Request)
 	})
-	// On a busy voter, a watch without a slot gets no goroutine and no read. The meter still counts it.
+	// Watches ask for no permit, so a busy voter limits their rate. The meter also counts the refused ones.
 	inline := func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 		response, err := handlers.Inline(ctx, request)
-		if s.admission.cores.IsBusy() && !s.changes.HasWaiterSlot(request.Peer) {
+		if s.admission.cores.IsBusy() && !s.changes.AllowWhileBusy() {
 			return transport.Response{}, changelog.ErrBusyVoter
 		}
 		return response, err

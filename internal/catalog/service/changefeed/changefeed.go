@@ -12,6 +12,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/catalog/changelog"
@@ -35,6 +36,8 @@ const (
 	maxScannedCount = 10_000
 	// maxRereadCount is the number of skipped changes at which a request without a waiter slot gets a new cursor instead of a refusal.
 	maxRereadCount = 16
+	// busyRequestRate is the requests per second that a voter with saturated cores serves. It suffices for 6,000 idle watches.
+	busyRequestRate = 100
 	// auditInterval is how often a voter records a watch that goes on.
 	auditInterval = time.Hour
 	// signalCount is the number of signals that the directories of all buckets share, by hash.
@@ -63,11 +66,12 @@ type Options struct {
 // Feed is safe for concurrent use.
 type Feed struct {
 	Options
-	signals    [signalCount]wait.Broadcast
-	endSignals [endSignalCount]wait.Broadcast
-	waiters    waiterSlots
-	polls      *fairqueue.Queue
-	auditTimes *lru.Cache[watch, time.Time]
+	signals     [signalCount]wait.Broadcast
+	endSignals  [endSignalCount]wait.Broadcast
+	waiters     waiterSlots
+	polls       *fairqueue.Queue
+	auditTimes  *lru.Cache[watch, time.Time]
+	busyLimiter *rate.Limiter
 }
 
 // watch is what an audit record says.
@@ -78,8 +82,9 @@ func New(options Options) *Feed {
 	auditTimes, _ := lru.New[watch, time.Time](auditedWatchCount) // Fails only for a size below 1.
 	return &Feed{
 		Options: options, auditTimes: auditTimes,
-		waiters: waiterSlots{slotCount: options.RequestCapacity / waiterMemoryDivisor, labCounts: map[string]int{}},
-		polls:   fairqueue.NewBounded("the catalog", "watches", pollSlotCount, maxPollWaiterCount),
+		busyLimiter: rate.NewLimiter(busyRequestRate, busyRequestRate),
+		waiters:     waiterSlots{slotCount: options.RequestCapacity / waiterMemoryDivisor, labCounts: map[string]int{}},
+		polls:       fairqueue.NewBounded("the catalog", "watches", pollSlotCount, maxPollWaiterCount),
 	}
 }
 
@@ -116,12 +121,8 @@ func (f *Feed) watchSignals(request *changelog.Request) (changed, ended <-chan s
 	return changed, ended
 }
 
-// HasWaiterSlot reports whether AwaitChanges would hold a request of peer.
-func (f *Feed) HasWaiterSlot(peer *identity.Peer) bool {
-	f.waiters.mutex.Lock()
-	defer f.waiters.mutex.Unlock()
-	return f.waiters.hasSlotLocked(peer.Name)
-}
+// AllowWhileBusy reports whether a voter with saturated cores serves one more request of a watch.
+func (f *Feed) AllowWhileBusy() bool { return f.busyLimiter.Allow() }
 
 type withoutWaitingKey struct{}
 

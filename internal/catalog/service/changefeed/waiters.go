@@ -19,19 +19,15 @@ type waiterSlots struct {
 	labCounts map[string]int
 }
 
-func (s *waiterSlots) hasSlotLocked(lab string) bool {
-	limit := s.slotCount
-	if s.labCounts[lab] > s.slotCount/smallLabDivisor {
-		limit -= s.slotCount / reservedWaiterDivisor
-	}
-	return s.heldCount < limit
-}
-
 // tryAcquire reports whether lab has got a slot, which it must release.
 func (s *waiterSlots) tryAcquire(lab string) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.hasSlotLocked(lab) {
+	limit := s.slotCount
+	if s.labCounts[lab] > s.slotCount/smallLabDivisor {
+		limit -= s.slotCount / reservedWaiterDivisor
+	}
+	if s.heldCount >= limit {
 		return false
 	}
 	s.heldCount++
