@@ -47,7 +47,6 @@ func testKilledJobStoresNothing(f fixture) {
 		"nested":     `bash -c '{ /bin/echo one >>/dev/stdout; kill -KILL $$; } >nested' || true`,
 		"failing":    `{ echo one; bash -c 'sh -c "echo two; kill -TERM \$\$"; exit 1' || true; } >failing`,
 		"header":     `{ echo one; sh -c 'kill -KILL $$' || true; } >header`,
-		"foreground": `env --default-signal=INT bash -c '{ echo one; sh -c "echo two; kill -TERM \$\$"; } >foreground' || true`,
 		"caught":     `bash -c 'trap "exit 143" TERM; exec >caught; echo one; kill -TERM $$' || true`,
 		"read":       `bash -c 'exec >>read; cat read >/dev/null; echo one; /bin/true; kill -KILL $$' || true`,
 		"survivor":   `bash -c 'exec >survivor; /bin/echo one; (read -r <"$gate"; exec >&-) & kill -KILL $$' || true; echo >"$gate"`,
@@ -89,7 +88,9 @@ func testSuccessfulJobKeepsFile(f fixture) {
 	for name, script := range map[string]string{
 		"idle":       `{ /bin/echo one; /bin/echo two; (read -r <"$gate") & } >idle; kill -KILL $!; wait`,
 		"fork":       `{ echo one; (echo two; kill -KILL $BASHPID) || true; } >fork`,
-		"terminated": `{ echo one; sh -c 'echo two; echo >"$gate"; exec sleep 600' & read -r <"$gate"; kill $!; wait; } >terminated`,
+		"terminated": `{ echo one; sh -c 'echo two; kill -TERM $$' || true; } >terminated`,
+		"subshell":   `env --default-signal=INT bash -c '{ echo one; echo two; (exec sleep 600) & sleep 0.2; kill $!; wait; } >subshell'`,
+		"signalled":  `{ echo one; sh -c 'echo two; echo >"$gate"; exec sleep 600' & read -r <"$gate"; kill $!; wait; } >signalled`,
 		"stopped":    `env --default-signal=INT perl -e 'open(my $log, ">", "stopped"); syswrite($log, "one\n"); fork or do { open(STDOUT, ">&", $log); exec("sh", "-c", q(echo two; kill -TERM $$)) }; wait; close($log) or die'`,
 		"continued":  `{ sh -c 'echo one; kill -KILL $$' || true; echo two; } >continued`,
 		"exit":       `bash -c 'exec >exit; echo one; sh -c "echo two; kill -KILL \$\$"; exit 0'`,
@@ -203,8 +204,7 @@ func TestKnownBugMountMisjudgesStoppedProcess(t *testing.T) {
 	f.putText("worker", "old")
 	f.putText("command", "old")
 	f.runScript(stoppedWorkerScript)
-	// A script that ignores SIGINT passes that on, so its commands look like those that it starts with &.
-	f.runScript(`trap "" INT; bash -c '{ echo header; sh -c "echo fragment; kill -TERM \$\$"; } >command' || true`)
+	f.runScript(`bash -c '{ echo header; sh -c "echo fragment; kill -TERM \$\$"; } >command' || true`)
 	for name, expected := range map[string]string{"worker": "complete", "command": "old"} {
 		stored := f.getStoredText(name)
 		knownbug.ExpectFailure(t, func(t assert.TestingT) { assert.Equal(t, expected, stored) })

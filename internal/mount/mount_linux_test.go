@@ -153,6 +153,7 @@ func TestMount(t *testing.T) {
 		"appends keep their order":            testAppendsKeepTheirOrder,
 		"stopped worker fails later opens":    testStoppedWorkerFailsLaterOpens,
 		"next mount completes a rename":       testNextMountCompletesRename,
+		"next mount keeps a later move":       testNextMountKeepsALaterMove,
 		"idle open reports the failure":       testCloseOfIdleOpenReportsFailure,
 		"rename beside new entries":           testRenameBesideNewEntries,
 		"renamed log stays an append":         testRenamedLogStaysAppend,

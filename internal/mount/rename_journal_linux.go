@@ -27,21 +27,26 @@ type renameRecord struct {
 
 type renameEntry struct {
 	Name string
-	// Identity is zero for a file that was being written, which matches any version.
+	// Identity is zero for a file that was not stored yet, and that a replay leaves.
 	Identity fileIdentity
 }
 
-// fileIdentity tells a file from a later one with the same key. Unlike the version ID, it survives a move and its undo.
+// fileIdentity tells a file from a later one with the same key.
 type fileIdentity struct {
-	Size, FileTime int64
+	// Contents survives a move, and Version does not.
+	Contents contentsIdentity
+	Version  coset.VersionID
 }
 
-// identifyFile is zero for a directory's marker, whose time a move changes.
+// contentsIdentity is zero for a directory's marker, whose time a move changes.
+type contentsIdentity struct{ Size, FileTime int64 }
+
 func identifyFile(info coset.ObjectInfo) fileIdentity {
-	if strings.HasSuffix(info.Key, "/") {
-		return fileIdentity{}
+	identity := fileIdentity{Version: info.Version}
+	if !strings.HasSuffix(info.Key, "/") {
+		identity.Contents = contentsIdentity{Size: info.Size, FileTime: info.GetFileTime().UnixNano()}
 	}
-	return fileIdentity{Size: info.Size, FileTime: info.GetFileTime().UnixNano()}
+	return identity
 }
 
 // renameJournal is a local file that exists while the keys of a directory may be under two names. The mount that moves them holds
@@ -178,7 +183,7 @@ func (s *fileSystem) replayJournal(path string) error {
 }
 
 // listRemainingNames returns the unchanged files of record whose new key is free. It returns none if no file has its new key, because
-// the rename has then not begun, or was undone.
+// the rename has then not begun, or was undone. It also returns none if a file was moved back, by an undo or by its owner.
 func (s *fileSystem) listRemainingNames(record renameRecord) (names []string, err error) {
 	sources, err := s.listIdentities(record.Source)
 	if err != nil {
@@ -191,10 +196,14 @@ func (s *fileSystem) listRemainingNames(record renameRecord) (names []string, er
 	hasBegun := false
 	for _, entry := range record.Entries {
 		name := entry.Name
-		identity, hasSource := sources[name]
-		_, hasDestination := destinations[name]
-		isUnmoved := hasSource && (identity == entry.Identity || entry.Identity == fileIdentity{})
-		hasBegun = hasBegun || hasDestination && !isUnmoved
+		source, hasSource := sources[name]
+		destination, hasDestination := destinations[name]
+		isUnmoved := hasSource && source == entry.Identity
+		hasContents := entry.Identity.Contents != contentsIdentity{}
+		if hasSource && !isUnmoved && hasContents && source.Contents == entry.Identity.Contents {
+			return nil, nil
+		}
+		hasBegun = hasBegun || hasDestination && !isUnmoved && destination.Contents == entry.Identity.Contents
 		if isUnmoved && !hasDestination {
 			names = append(names, name)
 		}

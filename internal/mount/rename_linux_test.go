@@ -165,6 +165,13 @@ func testNextMountCompletesRename(f fixture) {
 	require.Empty(f, f.listJournals())
 }
 
+func testNextMountKeepsALaterMove(f fixture) {
+	f.runScript("mkdir staging; echo a >staging/a; echo b >staging/b")
+	f.interruptRename("staging/", "released/", "a", "b").unlock()
+	f.runScript("mkdir -p staging; mv released/b staging/b")
+	require.Equal(f, "released/a staging/b\n", f.addSecondMount().runScript("find * -type f | LC_ALL=C sort | xargs"))
+}
+
 func TestFailedRenameIsUndoneAfterTheOutage(t *testing.T) {
 	cluster := startCluster(t)
 	f := startMount(t, cluster)

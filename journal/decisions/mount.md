@@ -71,11 +71,11 @@ A process counts as killed if a signal other than SIGPIPE ends it, or if it exit
 |---|---|
 | The opener | Discarded, except for a worker's log: a fork without `execve` that appends through its own descriptor, and gets SIGTERM while its parent runs |
 | A fork without `execve`, while the opener has the file or by SIGTERM | No effect |
-| After another process has written: a command that gets SIGTERM, unless a shell that is the opener waits for it; or one in the background that has not written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
+| After another process has written: a command that gets SIGTERM, or one in the background that has not written | No effect, unless an ancestor then fails while it has the file, as `timeout` does |
 | Another command | Discarded, and the opener's `close` fails, unless another process writes afterwards or one of its ancestors exits with 0 while it has the file |
 
-A shell cannot have stopped the command for which it waits. The mount recognizes that by the file being the opener's standard output, and by a child in the foreground that does not ignore SIGINT.
-A script that ignores SIGINT itself, as after `script &`, hides the difference, and its file is published.
+We tried to count SIGTERM as a kill for the command for which a shell waits, recognized as a child that does not ignore SIGINT. But `(helper) &` and any program with a handler look the same,
+so a script that stopped its helper and exited with 0 lost its file without a report. That is worse than the fragment, and was undone.
 
 Release 0.5.0 discarded the file for any killed writer, and so lost the log of every Python `Pool`.
 

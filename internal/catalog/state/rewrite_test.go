@@ -109,10 +109,34 @@ func TestRestoreKeepsTheReplacementOfALockedVersion(t *testing.T) {
 		replacement := m.replaceAsWriter(writeKey, writeKey.SignReplacement)
 		require.Equal(t, errcode.OK, replacement.Code, replacement.Message)
 		m.observeStep()
+		// The second restore reads the log that the first has written.
+		for range 2 {
+			m.restoreBackup(backup)
+			restored := m.FindObject(testBucket, "key")
+			require.Equal(t, replacement.Version.ID, catalog.GetTag(restored.Head))
+			require.Equal(t, expectedLock, restored.Lock)
+			require.Nil(t, m.findVersionRecord("key", catalog.GetTag(writeKey.GetDescriptor().ComputeID())), "its shares may be erased")
+			m.observeStep()
+		}
+	}
+}
+
+// The backup has the file under its old key, whose shares the copy keeps alive only until it is rewritten.
+func TestRestoreKeepsARenamedFileWhoseCopyWasRewritten(t *testing.T) {
+	for _, isMoved := range []bool{false, true} {
+		m := newFeatureModel(t, 0)
+		m.configureBucket(catalog.ConfigureBucketRequest{Versioning: new(catalog.VersioningSuspended)})
+		m.requireCode(errcode.OK, makeCommit("old", m.newSegment(100)))
+		backup := m.writeBackup()
+		copied := m.requireCode(errcode.OK, m.makeCopy("old", "new", isMoved))
+		rewrite := makeCommit("new", m.newSegment(100))
+		rewrite.Commit.Condition = catalog.Condition{IfMatch: &copied.Version.ID, IsRewrite: true}
+		rewritten := m.requireCode(errcode.OK, rewrite)
+		m.requireCode(errcode.OK, makeDelete("old"))
 		m.restoreBackup(backup)
-		restored := m.FindObject(testBucket, "key")
-		require.Equal(t, replacement.Version.ID, catalog.GetTag(restored.Head))
-		require.Equal(t, expectedLock, restored.Lock)
+		restored := m.FindObject(testBucket, "new")
+		require.NotNil(t, restored)
+		require.Equal(t, rewritten.Version.ID, catalog.GetTag(restored.Head))
 	}
 }
 

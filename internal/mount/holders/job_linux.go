@@ -34,8 +34,6 @@ type Job struct {
 	// isAppend means that this descriptor has O_APPEND.
 	isAppend        bool
 	isStoppedWorker bool
-	// openerName is the opener's program at the open.
-	openerName string
 }
 
 type process struct {
@@ -60,7 +58,6 @@ func NewJob(file Identity, openerThreadID uint32) *Job {
 	job.processes[job.opener.id] = job.opener
 	job.threads[openerThreadID] = job.opener
 	job.isHidden = job.opener.id == 0
-	job.openerName = readName(job.opener.id)
 	job.groupID, _ = unix.Getpgid(job.opener.id)
 	job.sessionID, _ = unix.Getsid(job.opener.id)
 	return job
@@ -177,7 +174,7 @@ func (j *Job) checkExit(tracked *process) {
 		j.isOpenerKilled = !isWorker || !j.isAppend
 		j.isStoppedWorker = isWorker && !j.isAppend
 	case ending.isFork && (isStopped || !j.opener.hasClosed):
-	case hasOtherWriter && (isStopped && !j.isForegroundCommand(tracked) || tracked.writerCount == 0 && j.isInBackground(tracked)):
+	case hasOtherWriter && (isStopped || tracked.writerCount == 0 && j.isInBackground(tracked)):
 		j.stoppedCommand = tracked
 	default:
 		j.killedWriter = tracked
@@ -191,16 +188,6 @@ func (j *Job) checkExit(tracked *process) {
 // isInBackground reports whether the opener does not wait for tracked. POSIX requires a command that a script starts with & to ignore SIGINT.
 func (j *Job) isInBackground(tracked *process) bool {
 	return j.opener.hasClosed || ignoresInterrupt(tracked.id) && !ignoresInterrupt(j.opener.id)
-}
-
-// isForegroundCommand reports whether the opener has redirected its own output to the file, and waits for tracked, as a shell does in
-// { header; tool; } > file. It then cannot have stopped tracked itself.
-func (j *Job) isForegroundCommand(tracked *process) bool {
-	if tracked.parent != j.opener || j.opener.hasClosed || ignoresInterrupt(tracked.id) || readName(j.opener.id) != j.openerName {
-		return false
-	}
-	groupID, _ := unix.Getpgid(tracked.id)
-	return hasStandardOutput(j.opener.id, j.file) && (groupID == j.groupID || ownsTerminal(tracked.id))
 }
 
 // IsStartedBy reports, before the open returns, whether the opener is that of other, or one of its descendants.

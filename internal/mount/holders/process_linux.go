@@ -20,21 +20,12 @@ var hasOwnNamespace = sync.OnceValue(func() bool {
 	return self == strconv.Itoa(os.Getpid())
 })
 
-// readField returns the text that follows label in a file of /proc, which is empty if /proc does not tell.
-func readField(path, label string) string {
+// readNumber returns the number that follows label in a file of /proc, or 0 if /proc does not tell.
+func readNumber(path, label string, base int) int {
 	contents, _ := os.ReadFile(path)
 	_, rest, _ := strings.Cut("\n"+string(contents), "\n"+label+":")
 	line, _, _ := strings.Cut(rest, "\n")
-	return strings.TrimSpace(line)
-}
-
-func readName(processID int) string {
-	return readField(fmt.Sprintf("/proc/%d/status", processID), "Name")
-}
-
-// readNumber is readField for a number, and returns 0 if /proc does not tell.
-func readNumber(path, label string, base int) int {
-	digits, _, _ := strings.Cut(readField(path, label), " ")
+	digits, _, _ := strings.Cut(strings.TrimSpace(line), " ")
 	number, _ := strconv.ParseInt(digits, base, 0)
 	return int(number)
 }
@@ -90,34 +81,17 @@ type exit struct {
 // hasMemory is false for a kernel thread, and for a process that is ending: an exit frees the memory before it closes the files.
 func hasMemory(processID int) bool { return readStatus(processID, "VmSize") > 0 }
 
-// The indexes in the result of readStatFields. proc_pid_stat(5) numbers the fields from 1.
-const (
-	groupIndex         = 5 - 3
-	terminalGroupIndex = 8 - 3
-	flagsIndex         = 9 - 3
-	exitCodeIndex      = 52 - 3
-)
-
-// readStatFields requires a process that is ending. It returns the fields after the name, which is in parentheses and may contain any character.
-func readStatFields(processID int) []string {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
-	return strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
-}
-
-// ownsTerminal reports whether a process that is ending is in the foreground process group of its terminal.
-func ownsTerminal(processID int) bool {
-	fields := readStatFields(processID)
-	return len(fields) > terminalGroupIndex && fields[groupIndex] == fields[terminalGroupIndex]
-}
-
 // findExit returns nil for a process that runs on, or if /proc does not tell.
 func findExit(processID int) *exit {
 	// Reading stat during an execve would deadlock, because that closes files under its lock.
 	if hasMemory(processID) {
 		return nil
 	}
+	// proc_pid_stat(5) numbers the fields from 1. The second is a name in parentheses, which may contain any character.
+	const flagsIndex, exitCodeIndex = 9 - 3, 52 - 3
 	const forkWithoutExecFlag = 0x40
-	fields := readStatFields(processID)
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", processID))
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
 	if len(fields) <= exitCodeIndex {
 		return nil
 	}
@@ -164,12 +138,6 @@ func Identify(path string) (Identity, error) {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC|unix.AT_NO_AUTOMOUNT, unix.STATX_INO, &stat)
 	return Identity{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, err
-}
-
-// hasStandardOutput reports whether file is the standard output of the process.
-func hasStandardOutput(processID int, file Identity) bool {
-	identity, err := Identify(fmt.Sprintf("/proc/%d/fd/1", processID))
-	return err == nil && identity == file
 }
 
 // listDescriptorFlags returns the flags of each descriptor by which the process can write to file. It fails if the table is unreadable.

@@ -13,3 +13,6 @@
 **What remains.** Other clients see both names until then. A machine that loses its disk, or a user without a writable configuration directory, needs `coset mv -r`. A completed rename does not restore the directories' times.
 
 **Tests.** `TestMount/next_mount_completes_a_rename`, `TestFailedRenameIsUndoneAfterTheOutage`
+
+A tester then showed that the replay moved a file again which its owner had moved back, because size and time survive any move. It now moves only the versions that the journal names, and none once a file has come back.
+So a crash during the undo of a rename leaves the directory split. The test is `next_mount_keeps_a_later_move`.

@@ -122,6 +122,8 @@ type changedVersion struct {
 	wasKept bool
 	// isPurged means that a purge has caused the change.
 	isPurged bool
+	// isRewritten is the value of isRewritingLocked.
+	isRewritten bool
 }
 
 // markLoggedCopy makes a restore keep object, a new version, from format 6 on.
@@ -154,7 +156,7 @@ func isLogged(object *schema.ObjectRecord) bool {
 // markVersionChanged has LogChangedVersions log object, unless that is nil or does not belong in the lock log.
 func (t *Rules) markVersionChanged(bucket, key string, object *schema.ObjectRecord, wasKept bool) {
 	if isLogged(object) && t.HasFormat6() {
-		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept, t.isPurging})
+		t.changedVersions = append(t.changedVersions, changedVersion{bucket, key, object, wasKept, t.isPurging, t.isRewritingLocked})
 	}
 }
 
@@ -207,8 +209,14 @@ func (t *Rules) logChangedVersion(changed changedVersion) {
 	// After a rewrite, an alias of the old version selects the new one.
 	if entry == nil || entry.Object.Head != changed.object.Head {
 		record := &schema.LockRecord{Key: changed.key, Object: changed.object, State: schema.VersionDestroyed}
+		if changed.isRewritten {
+			unlocked := *changed.object
+			unlocked.Lock = objectlock.Lock{}
+			record.Object = &unlocked
+			record.IsRewritten = true
+		}
 		// A restore keeps the contents of an unlogged copy in this version, behind a marker.
-		if !changed.isPurged && t.mayHaveUnloggedCopy(bucket, changed.object) {
+		if !changed.isPurged && !changed.isRewritten && t.mayHaveUnloggedCopy(bucket, changed.object) {
 			record.State = schema.VersionReplaced
 			record.ReplacedAt = t.Counters.Time
 		}

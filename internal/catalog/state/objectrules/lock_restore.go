@@ -80,6 +80,11 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 		if len(record.Segments) == 0 || !isLocked && !t.isCopyInsertable(bucket, record) {
 			return true
 		}
+		// Its rewrite has the same time, and may be present already.
+		isRewrittenLater := func(later schema.LockRecord) bool { return later.IsRewritten && later.Object.Head == record.Object.Head }
+		if slices.ContainsFunc(remaining, isRewrittenLater) {
+			return true
+		}
 		// Only a lock that is still active cancels a purge.
 		if t.IsPurged(bucket.Name, record.Key, record.Object.Head) && (!isLocked || t.isUnlockedLater(remaining)) {
 			return true
@@ -132,6 +137,11 @@ func (t *Rules) mergeLock(restored, logged objectlock.Lock) objectlock.Lock {
 // mergeDestruction destroys the version in entry again, unless its lock forbids that.
 func (t *Rules) mergeDestruction(bucket *schema.BucketRecord, entry *schema.HistoryRecord, record *schema.LockRecord) {
 	entry.Object.Lock = t.mergeLock(entry.Object.Lock, record.Object.Lock)
+	if record.IsRewritten && entry.Object.Head == record.Object.Head {
+		entry.Object.Lock = objectlock.Lock{}
+		t.isRewritingLocked = true
+		defer func() { t.isRewritingLocked = false }()
+	}
 	if entry.Object.Head != record.Object.Head || !t.destroyVersion(bucket, entry, catalog.AuditDeleteVersion) {
 		return
 	}

@@ -102,7 +102,8 @@ func isKept(bucket *schema.BucketRecord, object *schema.ObjectRecord) bool {
 
 // replaceObject makes object the current version of key in place of previous, which may be nil. A rewrite takes the position of previous.
 func (t *Rules) replaceObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord, condition catalog.Condition) {
-	if isRewrite(condition) && previous.LockSequence != 0 {
+	// A copy may be all that keeps the shares of a renamed file, which a backup has under its former key.
+	if isRewrite(condition) && (previous.LockSequence != 0 || t.mayHaveBackup() && t.RequireSegment(previous.Head).Record.Descriptor.IsCopy) {
 		t.markLoggedCopy(object)
 	}
 	t.markSuccessor(previous, object)

@@ -133,6 +133,7 @@ func (t *Rules) findReplacedObject(bucket *schema.BucketRecord, key string, cond
 // storeRewrittenObject puts object in the position of previous, which is not kept. The caller stores bucket.
 func (t *Rules) storeRewrittenObject(bucket *schema.BucketRecord, key string, previous, object *schema.ObjectRecord) {
 	t.replaceCompletedVersion(key, previous, object)
+	t.isRewritingLocked = t.isLocked(previous)
 	if current, entry := t.FindVersion(bucket.Name, key, catalog.GetTag(previous.Head)); current != nil {
 		t.retireObject(bucket, key, previous)
 		t.logInheritedLock(bucket, &schema.HistoryRecord{Key: key, Object: object})
@@ -144,6 +145,7 @@ func (t *Rules) storeRewrittenObject(bucket *schema.BucketRecord, key string, pr
 		t.logInheritedLock(bucket, entry)
 		t.storeHistoryEntry(bucket, entry)
 	}
+	t.isRewritingLocked = false
 	for _, entry := range t.removeAliases(bucket, key, object.Aliases) {
 		t.storeAlias(bucket, entry, object, entry.Alias.Summary.ModifiedAt, entry.Alias.EarlierTimes)
 	}

@@ -14,6 +14,8 @@ type Rules struct {
 	clusterrules.Rules
 	// isPurging makes retired segments die at the next tick.
 	isPurging bool
+	// isRewritingLocked is set while a locked version gives way to its rewrite, which has its lock.
+	isRewritingLocked bool
 	// changedVersions holds the versions for LogChangedVersions.
 	changedVersions []changedVersion
 	// loggedKeys holds the key of each version that the command has logged, until LogChangedVersions has displaced its files.

@@ -48,6 +48,8 @@ type LockRecord struct {
 	ReplacedAt catalog.Timestamp `cbor:"143,keyasint,omitempty"`
 	// Source is set in the first record of a copy that was encoded again.
 	Source *catalog.CopySource `cbor:"144,keyasint,omitempty"`
+	// IsRewritten means that a destroyed version has passed its lock to its rewrite, which an earlier record has.
+	IsRewritten bool `cbor:"240,keyasint,omitempty"`
 	// RetiredDisk is the only field of an entry for a disk that has left the cluster.
 	RetiredDisk *catalog.RetiredDisk `cbor:"145,keyasint,omitempty"`
 }
