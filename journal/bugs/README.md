@@ -18,12 +18,15 @@
 - [A full cluster replaced no dead voter](catalog/full-cluster-keeps-dead-voter.md)
 - [The loss of a group fails the puts that are at their commit](catalog/group-loss-fails-puts-at-their-commit.md)
 - [A power loss that destroyed a group plus 2 needed a confirmed recovery](catalog/group-loss-in-power-loss.md)
+- [Idle watches of a busy bucket saturated the voters](catalog/idle-watches-saturate-voters.md)
 - [An invited server was its own confirmation](catalog/invited-server-confirms-itself.md)
 - [Records of large grants blocked the audit log](catalog/large-audit-records.md)
 - [Late audit records made `--since` skip others](catalog/late-audit-records.md)
 - [A learner with a blocked disk kept a change of voters running for ever](catalog/learner-without-progress.md)
 - [A lease could outlive the arbiter record that should have ended it](catalog/lease-outlives-arbiter-record.md)
+- [A limited key could hide a grant from the audit log](catalog/limited-key-hides-grant-from-audit-log.md)
 - [Listings timed out for minutes on a saturated machine](catalog/listings-time-out-under-overload.md)
+- [A lookup in the leader's zone waited for two slow voters](catalog/lookup-waits-for-two-slow-voters.md)
 - [A maintenance mark left the catalog without its margin](catalog/maintenance-mark-voters.md)
 - [Voters without a lease served the map](catalog/map-without-lease.md)
 - [Mutations ignored a condition, or acted on another target](catalog/mutation-ignores-limit.md)
@@ -34,6 +37,7 @@
 - [CPU overload cost the quorum for 95 s (not reproduced)](catalog/overload-costs-quorum.md)
 - [Two values from other servers could cause a panic](catalog/panics-on-peer-values.md)
 - [A quorum behind a partition acknowledged deletes that a recovery lost](catalog/partitioned-quorum-acknowledges.md)
+- [A purge missed the copies that preceded an S3 move across buckets](catalog/purge-misses-copy-before-s3-move.md)
 - [One purge stopped every write of the cluster](catalog/purge-stops-catalog.md)
 - [A put was acknowledged before slow voters had joined](catalog/put-acknowledged-before-voters-join.md)
 - [A put after the silent loss of a voter did not survive a group plus 2 unaided](catalog/put-after-silent-voter-loss.md)
@@ -47,6 +51,7 @@
 - [A removed voter made a lost quorum look like a partition](catalog/removed-voter-hides-lost-quorum.md)
 - [Replacements of servers that are only cut off made two catalogs](catalog/replacements-of-running-servers.md)
 - [A full cluster with a large catalog replaced no dead voter](catalog/reserve-too-small-for-voter.md)
+- [Saturated cores stopped the catalog and changed its leader](catalog/saturated-cores-stop-the-catalog.md)
 - [One group on old disks ran a second catalog](catalog/second-catalog-from-old-disks.md)
 - [A shutdown in sequence moved every voter into one group](catalog/sequential-shutdown.md)
 - [A shorter retention ended an open read](catalog/shorter-retention-ends-read.md)
@@ -62,6 +67,7 @@
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
 - [`watch` showed the keys of a time without a grant](catalog/watch-counts-expired-grant.md)
+- [A client's watches filled its connection, and starved its other watches](catalog/watches-fill-their-connection.md)
 - [Idle watches took the voters' request memory](catalog/watches-take-request-memory.md)
 - [A withdrawn version could be moved and retagged, and ended a search](catalog/withdrawn-version-stays-usable.md)
 - [The write grant erased the tags of kept versions](catalog/writer-erases-kept-tags.md)
@@ -148,12 +154,15 @@
 - [The largest timeout failed reads on a healthy cluster](client/largest-timeout-overflows.md)
 - [A listing had no name of a file that was renamed meanwhile](client/listing-omits-renamed-file.md)
 - [An append on a mount dropped metadata, reverted tags and copied a withdrawn version](client/mount-append-changes-more-than-contents.md)
+- [One job's append stored the lines of a killed job](client/mount-append-stores-lines-of-killed-job.md)
 - [A mount stored the fragment of a killed job](client/mount-commits-before-last-close.md)
+- [A crash of the mount left a renamed directory under two names](client/mount-crash-splits-renamed-directory.md)
 - [A descriptor of a replaced file overwrote its replacement](client/mount-descriptor-overwrites-replacement.md)
 - [The listing, existence and time of a mounted directory were untrue](client/mount-directories-are-untrue.md)
 - [A mount discarded the file of a program that succeeded](client/mount-discards-file-of-successful-program.md)
 - [A write to a mount succeeded and was not stored](client/mount-hides-failed-writes.md)
 - [A mount published a fragment after a stat, a read or a bind mount](client/mount-loses-holder-with-its-path.md)
+- [A mount hid the loss of a stopped worker's file](client/mount-misjudges-sigterm.md)
 - [`sendfile` on a mount returned a version cut to the size of another](client/mount-open-gets-wrong-inode.md)
 - [After a rename, a mount lost an append whose close had succeeded](client/mount-rename-loses-append.md)
 - [A rename on a mount lost keys, tags and the modification time](client/mount-rename-loses-keys-and-times.md)
@@ -162,6 +171,8 @@
 - [An outage within the timeout ended a large put](client/outage-ends-stream.md)
 - [A read refused after a wrong move and another move (one case is open)](client/read-after-wrong-moves.md)
 - [Gets failed when 32 processes started on a 10 Mbit/s link](client/read-times-out-despite-progress.md)
+- [A recipient was denied a version that had gone since its lookup](client/recipient-denied-a-version-that-is-gone.md)
+- [A recipient was refused a renamed file after its undelete](client/recipient-refused-undeleted-copy.md)
 - [A resumed upload lost its tags](client/resumed-upload-drops-tags.md)
 - [A multipart object with full metadata and a tag could not be rewritten](client/rewrite-refuses-full-metadata.md)
 - [A rolling restart failed a slow stream](client/rolling-restart-fails-stream.md)
@@ -185,6 +196,7 @@
 - [A purge confirmed the erasure while a copy stayed readable](erasure/purge-misses-encoded-copy.md)
 - [A purge was confirmed by a search that preceded it](erasure/purge-reuses-earlier-search.md)
 - [A recursive purge gave key names to a lab without the read grant](erasure/purge-reveals-names.md)
+- [A purge timed out while the servers were about to confirm it](erasure/purge-times-out-before-servers-finish.md)
 - [A purge left no `purge` record](erasure/purge-without-audit-record.md)
 - [A renewal reset the count of retired disks that decode a file](erasure/renewal-hides-exposed-generation.md)
 - [Retired disks with live shares counted as harmless](erasure/retired-disks-undercounted.md)
@@ -207,6 +219,7 @@
 - [A browser read an old version from its cache](gateway/browser-cache.md)
 - [The download guard missed bytes that came from the cache](gateway/cache-hit-hides-range.md)
 - [A concurrent write hides an edit from `aws s3 sync`](gateway/concurrent-write-hides-edit.md)
+- [A copy in parts onto its own key reverted a change of tags](gateway/copy-in-parts-reverts-tags.md)
 - [A copy onto its own key reverted a write, or let `mv` delete the key](gateway/copy-onto-itself.md)
 - [A date condition missed a write in the same second](gateway/date-misses-write-in-same-second.md)
 - [A burst of downloads exceeded the gateway's memory limit](gateway/download-burst-memory.md)
@@ -298,6 +311,7 @@
 - [A slot's holder was chosen without regard to room or completeness](repair/holder-chosen-without-room-or-check.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](repair/isolated-coordinator-beside-leader.md)
 - [Two liars got three right shares quarantined](repair/key-blocks-frame-right-shares.md)
+- [The masked values of a global job exceeded the limit of a message](repair/masked-values-exceed-a-message.md)
 - [A server that missed a ledger update kept an ended finding for hours](repair/missed-ledger-update-keeps-finding.md)
 - [A move did not return to a full source](repair/move-does-not-return-to-full-source.md)
 - [A move did not return from a full target to its source](repair/move-does-not-return.md)
@@ -319,10 +333,12 @@
 - [A healthy coordinator left its role after a callback](repair/reporting-coordinator-leaves-role.md)
 - [`admin scrub` left no audit record](repair/scrub-without-audit-record.md)
 - [A running group stayed down](repair/silent-group.md)
+- [One slow machine set the rate of a whole rebuild](repair/slow-machine-sets-the-rate.md)
 - [A small memory_limit stopped the rebuild of a group](repair/small-memory-limit.md)
 - [A drain that relied on a split did not end](repair/split-overfills-fullest-disk.md)
 - [A restore or a concurrent command brought back a pause of repair](repair/stale-repair-settings.md)
 - [Shares on a standby were unusable](repair/standby-shares-are-unusable.md)
+- [A link's window overfilled a slow link at its start, and sometimes never filled a fast one](repair/startup-overfills-slow-link.md)
 - [A server behind an inbound firewall reported itself up](repair/unreachable-server-counts-as-up.md)
 
 ## `restore`
@@ -357,6 +373,7 @@
 - [A restore reverted a delete without an error](restore/restore-reverts-delete.md)
 - [A restore made a deleted locked version current](restore/restore-revives-locked-version.md)
 - [A restore revived the default retention of a deleted bucket](restore/restore-revives-retention-of-deleted-bucket.md)
+- [A restore revived a locked version, or lost a renamed file, that its own write had rewritten](restore/restore-revives-rewritten-locked-version.md)
 - [A restore never rebuilt a segment that was split between two groups](restore/restore-split-segment.md)
 - [A restored upload completed without its shares](restore/restored-upload-completes-without-parts.md)
 - [A restored catalog lost the voters whose slots spares had held](restore/restored-voters-held-by-spares.md)
@@ -371,18 +388,23 @@
 ## `store`
 
 - [`coset-luks attach` erased a volume with a damaged superblock](store/attach-formats-damaged-volume.md)
+- [A cold range cost each server two or three requests to its disk](store/cold-range-costs-two-reads.md)
 - [A flipped bit in the stored configuration kept a server from starting](store/damaged-stored-configuration.md)
 - [Clients used up the voters' file descriptors](store/descriptor-exhaustion.md)
+- [Overloaded disks completed three quarters of the reads that they could](store/overloaded-disks-lose-goodput.md)
 - [A permission error erased intact shares](store/permission-error-erases-shares.md)
 - [Status called readable files unreadable](store/read-only-disks-reported-unreadable.md)
+- [Repair overloaded busy disks, and reads were refused](store/repair-overloads-busy-disks.md)
 - [The scrub of a damaged store took over 3 minutes](store/slow-scrub-of-damaged-store.md)
 - [The store claimed shares that it had lost](store/store-claims-lost-shares.md)
 - [A store was tied to no cluster, catalog or directory](store/store-without-owner.md)
 
 ## `tests`
 
+- [The audit flagged a late probe's durations](tests/audit-flags-late-probe.md)
 - [`make audit` failed on one mutant for the wrong reason](tests/audit-stops-before-its-scan.md)
 - [The fault campaign probed segments with other segments' lengths](tests/campaign-probes-wrong-lengths.md)
+- [A test's cluster could start before its followers served](tests/cluster-starts-before-its-followers.md)
 - [Three tests that were listed as flaky](tests/flaky-tests.md)
 - [A test of a lying follower panicked in its setup](tests/lying-follower-test-starts-early.md)
 - [The mutation `map-of-one-server` removed no safeguard](tests/map-mutation-removed-nothing.md)

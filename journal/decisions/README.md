@@ -27,12 +27,14 @@
 - [A model of hard disks below the system calls](disk-model.md)
 - [Failed, slow and full disks](disk-monitor.md)
 - [One queue in front of each disk](disk-queue.md)
+- [Who gets a busy disk's time](disk-time.md)
 - [The entropy source](entropy.md)
 - [Exposed shares are counted by generation](exposure-by-generation.md)
 - [Extents on a share server](extent-store.md)
 - [The writer of extents](extent-writer.md)
 - [Repair on a link with a queue for each host](fair-links.md)
 - [Changing a running fleet](fleet-changes.md)
+- [990 servers, 20 million files and the loss of a zone](full-size.md)
 - [The S3 gateway](gateway.md)
 - [Certificates, revocation and CA rotation](identity.md)
 - [The share index as a cache](index-as-cache.md)
@@ -63,6 +65,7 @@
 - [A range in one round trip](read-round-trips.md)
 - [The tail of range reads](read-tail.md)
 - [The CPU time of a rebuild](rebuild-cpu.md)
+- [What a rebuild's jobs wait for on separate machines](rebuild-critical-path.md)
 - [Why real machines rebuilt slowly where virtual time did not](rebuild-on-machines.md)
 - [Renewal as built](renewal.md)
 - [The shape of a repair job](repair-jobs.md)
