@@ -37,7 +37,7 @@ The write rule's probes were not a suspect in the end: all probes together, the 
 |---|---|---|---|
 | The garbage collection's reads wait for the leader's next periodic heartbeat | Raft messages per second: 75 servers at 160 to 190 operations per second; idle | 4,992; 2,002 | 1,655; 677 |
 | Statements, descriptors and IDs without reflection | `BenchmarkBatchEncoding`, ms for 1,024: statements; index entries | 1.8 to 2.1; 3.9 to 4.4 | 0.4 to 0.7; 3.0 to 3.3 |
-| `clock_gettime` as a raw system call, which does not wake the monitor thread | Not measured alone | | |
+| `clock_gettime` as a raw system call, which does not wake the monitor thread; since reverted | Not measured alone. Its part of the profile fell from 0.6% to 0.4% | | |
 | These three together | Cores of 75 idle servers, two runs side by side | 0.94; 0.88 | 0.85; 0.76 |
 | A timer slack of 3 ms in long runs | Context switches per second; cores, both idle | 19,700; 0.76 | 15,300; 0.70 |
 | The final reads run 16 at a time | Not measured alone | | |
@@ -77,6 +77,7 @@ Its rate fell from 110 to 14 operations per second, and it took over 7,000 CPU-s
 | Option | Why not |
 |---|---|
 | One processor for each server that is no voter | Over a quarter fewer context switches and about a fifth less CPU time per operation on those servers, but the campaign would no longer run their goroutines in parallel |
+| Keeping the raw `clock_gettime` | `test/repository` allows raw system calls only on non-blocking sockets. The figures above include it |
 | `GOGC=400` | No gain in two runs |
 | Fewer messages in a codeword check | The largest remaining part with 10 groups: deliveries are 35% of all requests, and a scrub job has about 3,500, every 8 s for each placement. The proof of secrecy needs the key masks' graph |
 | A longer scrub or sweep interval | Fewer races with the faults |

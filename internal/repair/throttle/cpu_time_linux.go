@@ -5,13 +5,13 @@ import (
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
-
-	"github.com/tinmoor/coset/internal/bootclock"
 )
 
 // ReadProcessTime returns the CPU time that this process has used.
 func ReadProcessTime() time.Duration {
-	return bootclock.ReadKernelClock(unix.CLOCK_PROCESS_CPUTIME_ID)
+	var cpuTime unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &cpuTime) // It fails only for an invalid clock.
+	return time.Duration(cpuTime.Nano())
 }
 
 // readIdleTime returns the total idle time of the cores on which this process may run, or 0 if /proc/stat is unreadable.
