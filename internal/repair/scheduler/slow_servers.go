@@ -96,7 +96,9 @@ func (s *slowServers) addServer(now time.Time, server topology.ServerID, stepDur
 	if s.records == nil {
 		s.records = map[topology.ServerID]slowRecord{}
 	}
-	maps.DeleteFunc(s.records, func(_ topology.ServerID, record slowRecord) bool { return now.Sub(record.foundAt) > 2*record.getDuration() })
+	maps.DeleteFunc(s.records, func(_ topology.ServerID, record slowRecord) bool {
+		return now.Sub(record.foundAt) > 2*record.getDuration()
+	})
 	record := s.records[server]
 	if !record.isActive(now) {
 		record = slowRecord{foundAt: now, delay: record.delay / 2}

@@ -81,7 +81,9 @@ func (t *Rules) mergeVersion(bucket *schema.BucketRecord, record *schema.LockRec
 			return true
 		}
 		// Its rewrite has the same time, and may be present already.
-		isRewrittenLater := func(later schema.LockRecord) bool { return later.IsRewritten && later.Object.Head == record.Object.Head }
+		isRewrittenLater := func(later schema.LockRecord) bool {
+			return later.IsRewritten && later.Object.Head == record.Object.Head
+		}
 		if slices.ContainsFunc(remaining, isRewrittenLater) {
 			return true
 		}
