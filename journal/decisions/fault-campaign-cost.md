@@ -50,8 +50,9 @@ With the default timing of `coset dev`, 75 servers cost as much as those of d35b
 A deferred read takes up to 50 ms longer, and stays linearizable, because Raft tolerates any delay of its request. A full batch of classifications is not deferred, since a sweep pauses for 10 times its latency.
 Serving the dead log from a voter's own state would also save the request to the leader, but a purge relies on having read that log to its end.
 
-The schedule changed too. The seeds ran 8 at a time whatever their size, and then the sweeps 3 at a time, and then the tests in virtual time. Now all clusters share one budget of cores, the longest seeds start first,
+The schedule changed too. The seeds ran 8 at a time whatever their size, and then the sweeps 3 at a time, and then the tests in virtual time. Now the seeds and the sweeps share one budget of cores, the longest seeds start first,
 and the tests in virtual time run beside them. A cluster of 10 groups gets 7 cores: with 4, its periodic work takes most of them.
+The mutation checks still run first, by themselves. In a run with about one core for each, two of the four missed their violation, and both found it in the next run, with more.
 
 ## The estimate
 
@@ -60,7 +61,7 @@ The whole target has not run since. These parts have:
 | Part | CPU-seconds of one | Count |
 |---|---|---|
 | A seed with 5 groups: seed 1, with 61 faults and 85,000 operations | 2,980 | 12 |
-| A seed with 10 groups: seed 7, extrapolated from 4,650 for 57 of its 63 faults and 91,000 operations | 5,500 | 8 |
+| A seed with 10 groups: seed 7, extrapolated from 4,650 for 58 of its 64 faults and 91,000 operations | 5,500 | 8 |
 | A sweep, assumed to equal a seed with 5 groups | 2,980 | 3 |
 | `test/renewal`, before the changes | 690 | 1 |
 | `test/histories`, before the changes: seed 4, with 75 servers | 390 | 2, and 6 smaller |
@@ -70,7 +71,7 @@ That is 93,000 CPU-seconds, or 48 minutes on 32 cores that never idle. The short
 Even seeds have about a fifth fewer faults, which the sum ignores.
 
 **The margin is small, and other work on the machine removes it.** For its last 6 faults, seed 7 shared its cores with up to five other clusters and had about 3.
-Its rate fell from 110 to 14 operations per second, and it took over 7,000 CPU-seconds in all. By then the disk scrub was 13% of its profile and the classifications 6%, since both grow with the stored shares.
+Its rate fell from 110 to 14 operations per second, and it passed after 7,870 CPU-seconds in all. By then the disk scrub was 13% of its profile and the classifications 6%, since both grow with the stored shares.
 
 ## Not done
 

@@ -15,9 +15,9 @@ import (
 )
 
 // TestMutations shows that the checks can fail. Each case removes one safeguard from the source, for one build only,
-// and requires the campaign to report a broken promise.
+// and requires the campaign to report a broken promise. It does not run beside the seeds: with too few cores,
+// a case completes too few operations during its faults to show the violation.
 func TestMutations(t *testing.T) {
-	t.Parallel()
 	var subtests []clusterTest
 	for name, testCase := range map[string]struct {
 		faults string
