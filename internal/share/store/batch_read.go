@@ -138,8 +138,8 @@ func (s *Store) readSteps(ctx context.Context, order int64, steps []readStep) er
 	defer releaseTurn()
 	for position, submittedCount := 0, 0; position < submittedCount || position < len(steps) && ctx.Err() == nil; position++ {
 		for submittedCount < len(steps) && (submittedCount == position || submittedCount < position+idleStepCount && ctx.Err() == nil && !s.queue.HasClients()) {
-			s.queue.Yield()
 			step := &steps[submittedCount]
+			s.queue.YieldForBytes(step.span.End - step.span.Start)
 			if submittedCount == position && s.queue.HasClients() {
 				step.submittedAt = time.Now()
 			}

@@ -233,22 +233,22 @@ func (s *Store) writeBackStaging(staged *staging.Share, end int64) error {
 
 // writeBack starts to write a range of file to the disk, as background work. The caller has the queue's turn.
 func (s *Store) writeBack(file vfs.File, dirty byterange.Range) error {
-	return s.writeBackSteps(file, dirty, s.queue.Yield)
+	return s.writeBackSteps(file, dirty, s.queue.YieldForBytes)
 }
 
 // writeBackLog is writeBack under appendMutex.
 func (s *Store) writeBackLog(file vfs.File, dirty byterange.Range) error {
-	return s.writeBackSteps(file, dirty, s.queue.YieldBriefly)
+	return s.writeBackSteps(file, dirty, func(int64) { s.queue.YieldBriefly() })
 }
 
-func (s *Store) writeBackSteps(file vfs.File, dirty byterange.Range, yieldToClients func()) error {
+func (s *Store) writeBackSteps(file vfs.File, dirty byterange.Range, yieldToClients func(byteCount int64)) error {
 	for end := dirty.Start; end < dirty.End; {
 		// SyncTo first waits for the writeback that an earlier call has started.
 		if s.queue.HasClients() {
 			if _, err := file.SyncTo(max(1, end)); err != nil {
 				return err
 			}
-			yieldToClients()
+			yieldToClients(dirty.End - end)
 			end = min(byterange.AlignToBlock(end+diskqueue.StepSize), dirty.End)
 		} else {
 			end = min(byterange.AlignToBlock(end+maxSharedLogBytes), dirty.End)

@@ -238,11 +238,11 @@ func (r *BatchReader) classifyFailure(id segment.ID, failed entry, cause error) 
 	return errcode.New(errcode.Corrupt, "share of segment %s is corrupt: %v", id, cause)
 }
 
-func (r *BatchReader) yieldToClients() {
+func (r *BatchReader) yieldToClients(byteCount int) {
 	if r.IsLate {
 		defer r.store.queue.SetDeadline(0)()
 	}
-	r.store.queue.Yield()
+	r.store.queue.YieldForBytes(int64(byteCount))
 }
 
 // Verify is BatchReader.Verify with an immediate drop.
@@ -264,7 +264,7 @@ func (r *BatchReader) Verify(id segment.ID, waitForRate func(length int) error) 
 		if err := waitForRate(len(chunk)); err != nil {
 			return err
 		}
-		r.yieldToClients()
+		r.yieldToClients(len(chunk))
 		return r.ReadAt(id, chunk, offset)
 	}); err != nil {
 		return err

@@ -15,3 +15,5 @@ toward an overload. [disk-time.md](../../decisions/disk-time.md) has the design.
 Above about 80% of load, it can so prolong refusals that a burst has started.
 
 **Tests.** `background_test.go` in `diskqueue`, `TestOnlyALateJobTakesTimeFromABusyDisk`, `TestScrubOfABusyDiskEndsWithinItsInterval`.
+
+A tester then rebuilt files of 9 MB at 0.4 MiB/s beside one disk that was always busy, because each share was a step. Short steps now share a wait: `TestShortStepsShareTheWaitOfAWholeStep`.

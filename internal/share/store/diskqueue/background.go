@@ -9,6 +9,8 @@ const (
 	StepSize = 1 << 20
 	// Background work gets one step per maxYieldDuration however busy the disk is, which is 2% of a hard disk's time.
 	maxYieldDuration = 500 * time.Millisecond
+	// Each short step may cost a seek, so it counts as at least minStepCostBytes.
+	minStepCostBytes = StepSize / 4
 	// Late work takes lateStepCount steps in a row after lateYieldDuration without one. On a hard disk that is a quarter of the time,
 	// and costs one seek.
 	lateYieldDuration = 80 * time.Millisecond
@@ -49,9 +51,18 @@ func (q *Queue) addLateWork(delta int) {
 // Yield precedes each step of background work, and waits until the step takes only time that the clients leave. Late work also takes
 // a quarter of the time from bulk reads and syncs, whose callers then slow down, but does not pass a waiting interactive read, which
 // could be refused for it. It does pass them at a disk that is refusing reads anyway, because it would otherwise miss any deadline.
-func (q *Queue) Yield() {
+func (q *Queue) Yield() { q.YieldForBytes(StepSize) }
+
+// YieldForBytes is Yield for a step of byteCount bytes. At a busy disk, short steps share the wait of one whole step.
+func (q *Queue) YieldForBytes(byteCount int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	costBytes := min(max(byteCount, minStepCostBytes), StepSize)
+	if costBytes <= q.remainingStepBytes {
+		q.remainingStepBytes -= costBytes
+		q.recordStepLocked()
+		return
+	}
 	start := time.Now()
 	for {
 		delay := q.getStepDelayLocked(time.Since(start))
@@ -65,6 +76,14 @@ func (q *Queue) Yield() {
 	} else if q.lateWorkCount > 0 && time.Since(start) >= lateYieldDuration {
 		q.remainingLateStepCount = lateStepCount - 1
 	}
+	q.remainingStepBytes = 0
+	if time.Since(start) >= maxYieldDuration {
+		q.remainingStepBytes = StepSize - costBytes
+	}
+	q.recordStepLocked()
+}
+
+func (q *Queue) recordStepLocked() {
 	if q.clientCount == 0 {
 		q.addedOperationCount = 0
 	}

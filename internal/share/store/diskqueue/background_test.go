@@ -191,3 +191,17 @@ func TestLateWorkProgressesInAnOverload(t *testing.T) {
 	// A fifth of a hard disk is 17 steps per second, because each of them seeks.
 	require.GreaterOrEqual(t, measureLoad(t, new(hardDisk), clientLoad, lateBackground).stepsPerSecond, 12)
 }
+
+func TestShortStepsShareTheWaitOfAWholeStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := newTestDisk()
+		releaseSlot, err := disk.Admit(t.Context(), "lab", BulkRead, nil)
+		require.NoError(t, err)
+		defer releaseSlot()
+		start := time.Now()
+		for range 2 * StepSize / minStepCostBytes {
+			disk.YieldForBytes(100)
+		}
+		require.Equal(t, 2*maxYieldDuration, time.Since(start))
+	})
+}

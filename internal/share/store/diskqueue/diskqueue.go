@@ -59,6 +59,8 @@ type Queue struct {
 	interactiveWaiterCount int
 	// lateWorkCount counts the deadlines that have passed. remainingLateStepCount is the number of further steps in the current row.
 	lateWorkCount, remainingLateStepCount int
+	// remainingStepBytes is what the last step that has waited for maxYieldDuration leaves to short ones.
+	remainingStepBytes int64
 	// addedOperationCount estimates by how many operations the steps have lengthened the clients' queue, since that was last empty.
 	addedOperationCount int
 	// progressAt is the last completion of a client's operation, or the arrival of one at a disk without any.
