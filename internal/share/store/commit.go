@@ -206,6 +206,9 @@ func (s *Store) completeFiles(stagings []*staging.Share) error {
 	return s.directory.Sync()
 }
 
+// maxCommitLockWait is the wait for a commit lock after which background work is late.
+const maxCommitLockWait = time.Second
+
 // commitLocks holds the IDs of the shares whose records are being appended.
 type commitLocks struct {
 	commitMutex sync.Mutex
@@ -214,13 +217,16 @@ type commitLocks struct {
 }
 
 // lockCommit excludes other commits of id until the returned function is called.
-func (c *commitLocks) lockCommit(id segment.ID) (unlock func()) {
+func (s *Store) lockCommit(id segment.ID) (unlock func()) {
 	for {
-		unlock, released := c.tryLockCommit(id)
+		unlock, released := s.tryLockCommit(id)
 		if unlock != nil {
 			return unlock
 		}
+		// A commit of rebuilt shares holds its locks while it yields to clients, which must not delay an erasure or a write for long.
+		clearDeadline := s.queue.SetDeadline(maxCommitLockWait)
 		<-released
+		clearDeadline()
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,16 +188,27 @@ func (s *Store) ListIndexedFileIDs() (ids []segment.ID) {
 // CacheKeyBlocks reads the key blocks of the extents among ids, as background work, until ctx ends. A client's first range of
 // such an extent then costs one read of the disk, and not two. It leaves each failure to the next read or the scrub.
 func (s *Store) CacheKeyBlocks(ctx context.Context, ids []segment.ID) {
-	for _, id := range ids {
-		if ctx.Err() != nil || s.CheckHealth() != nil {
+	const blocksPerTurn = 16
+	for chunk := range slices.Chunk(ids, blocksPerTurn) {
+		// This is the order of a scrub that starts now, so a rebuild goes first.
+		releaseTurn, err := s.queue.AcquireTurn(ctx, time.Now().UnixNano())
+		if err != nil {
 			return
 		}
-		stored, isStored, _ := s.findEntry(id)
-		if isStored && stored.isExtent() && !s.keyBlocks.HasBlock(stored.fileNumber) {
-			s.queue.Yield()
-			s.cacheKeyBlock(id)
+		for _, id := range chunk {
+			if ctx.Err() == nil && s.CheckHealth() == nil && s.lacksKeyBlock(id) {
+				s.queue.YieldForBytes(segment.KeyBlockSize)
+				s.cacheKeyBlock(id)
+			}
 		}
+		releaseTurn()
 	}
+}
+
+// lacksKeyBlock reports whether id is a stored extent whose key block is not cached.
+func (s *Store) lacksKeyBlock(id segment.ID) bool {
+	stored, isStored, _ := s.findEntry(id)
+	return isStored && stored.isExtent() && !s.keyBlocks.HasBlock(stored.fileNumber)
 }
 
 // cacheKeyBlock holds maintenanceMutex, so that no erasure of the block comes between its read and its entry in the cache.

@@ -17,3 +17,5 @@ Above about 80% of load, it can so prolong refusals that a burst has started.
 **Tests.** `background_test.go` in `diskqueue`, `TestOnlyALateJobTakesTimeFromABusyDisk`, `TestScrubOfABusyDiskEndsWithinItsInterval`.
 
 A tester then rebuilt files of 9 MB at 0.4 MiB/s beside one disk that was always busy, because each share was a step. Short steps now share a wait: `TestShortStepsShareTheWaitOfAWholeStep`.
+The same tester's purge timed out beside such a rebuild, because the erasure waited for a commit lock whose holder yielded for a minute. A wait of 1 s for that lock now makes background work late: `TestWaitForACommitLockHastensBackgroundWork`.
+The preload of key blocks also takes the disk's turn now. It still ignores `repair pause` and `repair_disk_rate`.
