@@ -33,6 +33,7 @@
 - [Extents on a share server](extent-store.md)
 - [The writer of extents](extent-writer.md)
 - [Repair on a link with a queue for each host](fair-links.md)
+- [The CPU time of `make faults`](fault-campaign-cost.md)
 - [Changing a running fleet](fleet-changes.md)
 - [990 servers, 20 million files and the loss of a zone](full-size.md)
 - [The S3 gateway](gateway.md)
