@@ -39,6 +39,8 @@ func (e *JobError) Unwrap() error { return e.Cause }
 type Coordinator struct {
 	// Client must have a server's certificate.
 	Client *transport.Client
+	// Throttle, if set, admits the calls of Prepare and Check.
+	Throttle Throttle
 	// ObserveWait, if set, receives the waits that participants report. Its calls are not concurrent.
 	ObserveWait func(server topology.ServerID, wait Wait)
 	// ObserveStep, if set, receives the slowest step of each participant, once that has exchanged its symbols. Its calls are not concurrent.
@@ -47,6 +49,8 @@ type Coordinator struct {
 	ObserveExchangeEnd func()
 
 	isUnpaced bool
+	// callDuration is the time over which the throttle spreads the calls of a phase.
+	callDuration time.Duration
 }
 
 // RunJob prepares job on all its participants, runs it and checks it. When it returns nil, every target has stored its
@@ -92,8 +96,12 @@ func (c Coordinator) prepareJob(ctx context.Context, job *Job, participants []to
 		}
 	}
 	run := &RunRequest{Job: job.Plan.ComputeID(), Commitments: make([]Commitment, len(members))}
-	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no failure cancels a call.
 	var firstErr error
+	c.callDuration, firstErr = AdmitCalls(ctx, c.Throttle, len(participants), len(members)*len(job.Items))
+	if firstErr != nil {
+		return run, firstErr
+	}
+	// An Abort that overtook its Prepare would leave the reservation until startTimeout, so no failure cancels a call.
 	_ = c.callParticipants(ctx, participants, getMessage, func(call *transport.Call) error {
 		preparation, err := decodeReply(PrepareEndpoint, call)
 		if position := slices.Index(members, call.Server); err == nil && position >= 0 {
@@ -141,6 +149,10 @@ func (c Coordinator) runPhases(ctx context.Context, job *Job, run *RunRequest, p
 		check, messageBytes := &CheckRequest{Job: run.Job}, getProjectionMessageBytes(len(job.Items))
 		for _, outcome := range outcomes {
 			check.Nonces = append(check.Nonces, *outcome.Nonce)
+		}
+		c.callDuration, err = AdmitCalls(ctx, c.Throttle, len(plan.members)+len(plan.holders)*len(plan.verifiers), 0)
+		if err != nil {
+			return err
 		}
 		outcomes, err = c.runPhase(ctx, CheckEndpoint.NewMessage(check, nil), plan.members, plan.members, func(_ topology.ServerID, outcome *Outcome) bool {
 			return len(outcome.Projections) >= messageBytes
@@ -207,7 +219,7 @@ func (c Coordinator) callParticipants(ctx context.Context, servers []topology.Se
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	done := make(chan *transport.Call, len(servers))
-	for position, server := range servers {
+	for position, server := range wait.IterateEvenly(ctx, servers, c.callDuration) {
 		if !c.isUnpaced && position > 0 && position%callsPerInterval == 0 {
 			// An ended context fails the remaining calls.
 			_ = wait.Sleep(ctx, callInterval)

@@ -137,6 +137,23 @@ func (p *pacer) sendFragments(ctx context.Context, peer topology.ServerID, body 
 	return context.Cause(ctx)
 }
 
+// A request costs its receiver about messageCPUTime, and itemCPUTime for each segment that it names. Only the order of magnitude matters.
+const messageCPUTime, itemCPUTime = 200 * time.Microsecond, 4 * time.Microsecond
+
+// AdmitCalls waits until limiter, which may be nil, admits messageCount requests that name itemCount segments in all. It returns
+// the time over which the caller must spread them.
+func AdmitCalls(ctx context.Context, limiter Throttle, messageCount, itemCount int) (time.Duration, error) {
+	if limiter == nil || messageCount == 0 {
+		return 0, nil
+	}
+	cpuTime := time.Duration(messageCount)*messageCPUTime + time.Duration(itemCount)*itemCPUTime
+	permit, err := limiter.AdmitWork(ctx, throttle.Work{Kind: throttle.Calls, CPUTime: cpuTime, JobStart: time.Now()})
+	if err == nil {
+		permit.Finish(nil)
+	}
+	return permit.Duration, err
+}
+
 // Pacer runs the steps of other background work, such as renewal, at the priority of a scrub.
 type Pacer struct{ pacer *pacer }
 

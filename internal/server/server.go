@@ -254,7 +254,7 @@ func (s *Server) startServices() (err error) {
 	})
 	s.Scheduler = scheduler.New(scheduler.Options{
 		Credentials: s.Credentials, Client: s.TransportClient, Catalog: s.Catalog, Logger: logger, GetGroupView: s.Monitor.GetView,
-		Scrubber: s.CodewordChecker, Deadline: s.config.RepairDeadline, MemoryLimit: int(s.config.MemoryLimit),
+		Throttle: s.throttle, Scrubber: s.CodewordChecker, Deadline: s.config.RepairDeadline, MemoryLimit: int(s.config.MemoryLimit),
 	})
 
 	for _, run := range []func(context.Context){

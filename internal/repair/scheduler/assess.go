@@ -9,6 +9,7 @@ import (
 
 	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/mrlrc"
+	"github.com/tinmoor/coset/internal/repair"
 	"github.com/tinmoor/coset/internal/repair/planner"
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/share/survey"
@@ -120,5 +121,7 @@ func (s *Scheduler) probeEntries(ctx context.Context, servers []topology.ServerI
 }
 
 func (s *Scheduler) probeServers(ctx context.Context, servers []topology.ServerID, request *shareapi.ProbeRequest) *survey.Result {
-	return survey.ProbeServers(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout)
+	// AdmitCalls fails only if ctx has ended, and each call then fails too.
+	sendDuration, _ := repair.AdmitCalls(ctx, s.options.Throttle, len(servers), len(servers)*len(request.Segments))
+	return survey.ProbeServersEvenly(ctx, s.options.Client, s.options.Credentials.GetConfig(), servers, request, probeTimeout, sendDuration)
 }

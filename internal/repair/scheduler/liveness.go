@@ -38,7 +38,7 @@ func (s *Scheduler) runAttempt(ctx context.Context, job *repair.Job, admitted ad
 		recordedAt = time.Now()
 	}
 	var steps []reportedStep
-	coordinator := repair.Coordinator{Client: s.options.Client}
+	coordinator := repair.Coordinator{Client: s.options.Client, Throttle: s.options.Throttle}
 	coordinator.ObserveExchangeEnd = func() { admitted.releaseExchange(allServers) }
 	coordinator.ObserveStep = func(server topology.ServerID, step repair.Step) {
 		steps = append(steps, reportedStep{server, step})

@@ -51,6 +51,8 @@ type Options struct {
 	Catalog      Catalog
 	Logger       *slog.Logger
 	GetGroupView func() membership.View
+	// Throttle admits the probes, and the calls of jobs. Nil means no limit.
+	Throttle repair.Throttle
 	// Scrubber verifies the shares that repair could not. Nil leaves them unverified.
 	Scrubber Scrubber
 	// MemoryLimit is that of the participants, which the coordinator assumes to equal its own. Zero selects the default.

@@ -93,7 +93,18 @@ func (t *Throttle) callArbiter(arbiter topology.ServerID, request *acquireReques
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, acquireTimeout)
 	defer cancel()
-	return acquireEndpoint.Call(ctx, t.options.Client, arbiter, request)
+	done := make(chan *transport.Call, 1)
+	t.options.Client.Go(ctx, arbiter, &transport.Call{Request: acquireEndpoint.NewMessage(request, nil)}, done)
+	call := <-done
+	call.Response.Body.Release()
+	if call.Err != nil {
+		return nil, call.Err
+	}
+	granted, err := acquireEndpoint.DecodeResponse(call.Response.Header)
+	if err == nil {
+		granted.transitTime = call.TransitTime
+	}
+	return granted, err
 }
 
 // sendRelease does not wait. A lease whose release is lost expires.

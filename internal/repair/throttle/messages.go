@@ -16,7 +16,7 @@ const machineResource resourceID = -1
 type acquireRequest struct {
 	_        struct{} `cbor:",toarray"`
 	Resource resourceID
-	// ByteCount is the most that the sender could use.
+	// ByteCount is the most that the sender could use. For the cores of a shared host it counts nanoseconds, as does that of the grant.
 	ByteCount int
 	// OrderNanoseconds is the request's position in the queue; see GetOrderTime.
 	OrderNanoseconds     int64
@@ -30,6 +30,8 @@ type grant struct {
 	Lease     uint64
 	// NeedsProbe asks the sender to measure the resource's round trip.
 	NeedsProbe bool
+	// transitTime is set by the requester: the round trip without the wait in the arbiter's queue.
+	transitTime time.Duration
 }
 
 // releaseRequest ends the lease of a grant.

@@ -18,8 +18,9 @@ type requester struct {
 	throttle *Throttle
 	resource resourceID
 	selector *arbiterSelector
-	// useGrant admits the steps that a grant covers. It is called under the mutex.
-	useGrant func(arbiter topology.ServerID, granted *grant)
+	// getRequestSize returns acquireRequest.ByteCount, and useGrant admits the steps that a grant covers. Both are called under the mutex.
+	getRequestSize func() int
+	useGrant       func(arbiter topology.ServerID, granted *grant)
 	// lastProbedReceiver is set for a link.
 	lastProbedReceiver atomic.Pointer[topology.ServerID]
 
@@ -33,6 +34,7 @@ type requester struct {
 
 func (t *Throttle) newRequester(id resourceID, selector *arbiterSelector) *requester {
 	r := &requester{throttle: t, resource: id, selector: selector}
+	r.getRequestSize = r.sumWaitingBytes
 	r.useGrant = r.divideGrant
 	return r
 }
@@ -87,13 +89,20 @@ func (r *requester) requestGrantLocked() {
 	request := &acquireRequest{
 		Resource: r.resource, OrderNanoseconds: first.orderTime.UnixNano(), IsUrgent: first.work.Priority.UrgencyLevel > 0, HasClients: r.throttle.hasClients(),
 	}
+	request.ByteCount = r.getRequestSize()
+	r.pending = append(r.pending, first.orderTime)
+	go r.fetchGrant(first.orderTime, request)
+}
+
+// sumWaitingBytes stops at the step that reaches maxFragmentBytes.
+func (r *requester) sumWaitingBytes() (byteCount int) {
 	for _, step := range r.steps.waiters {
-		if request.ByteCount += step.byteCount; request.ByteCount >= maxFragmentBytes {
+		byteCount += step.byteCount
+		if byteCount >= maxFragmentBytes {
 			break
 		}
 	}
-	r.pending = append(r.pending, first.orderTime)
-	go r.fetchGrant(first.orderTime, request)
+	return byteCount
 }
 
 func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
@@ -109,10 +118,9 @@ func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
 	if err == nil && granted.ByteCount <= 0 {
 		r.refusalCount++
 	}
-	// No answer of an arbiter stops the sender, or makes its fragments tiny.
+	// No answer of an arbiter stops the sender.
 	if err == nil && (granted.ByteCount > 0 || r.refusalCount > maxRefusalCount) {
 		r.refusalCount = 0
-		granted.ByteCount = min(maxFragmentBytes, max(minLinkFragmentBytes, granted.ByteCount))
 		r.useGrant(arbiter, granted)
 	}
 	r.requestGrantLocked()
@@ -122,7 +130,8 @@ func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {
 func (r *requester) divideGrant(arbiter topology.ServerID, granted *grant) {
 	lease := &heldLease{throttle: r.throttle, arbiter: arbiter, userCount: 1, release: releaseRequest{Resource: r.resource, Lease: granted.Lease}}
 	defer lease.removeUser(func() {})
-	remainingBytes := granted.ByteCount
+	// No answer of an arbiter makes the fragments tiny.
+	remainingBytes := min(maxFragmentBytes, max(minLinkFragmentBytes, granted.ByteCount))
 	for isFirst := true; r.steps.getFirst() != nil && (isFirst || r.steps.getFirst().byteCount <= remainingBytes); isFirst = false {
 		part := leasePart{lease: lease, byteCount: min(remainingBytes, r.steps.getFirst().byteCount), needsProbe: isFirst && granted.NeedsProbe}
 		remainingBytes -= part.byteCount

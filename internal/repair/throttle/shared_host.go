@@ -21,11 +21,13 @@ const (
 	// minClusterCoreCount is the lowest sum over all hosts, because the handshakes of one placement cost 10 CPU-seconds
 	// however small the hosts are.
 	minClusterCoreCount = 2.0
-	// cpuQuantum is the CPU time of one grant. A step reserves half of that until its cost is known, which limits the steps that start at once.
+	// cpuQuantum is the CPU time of the smallest grant. A step reserves half of that until its cost is known, which limits the steps that start at once.
 	cpuQuantum      = 4 * time.Millisecond
 	reservedCPUTime = cpuQuantum / 2
-	// maxDeficit limits the pause that one expensive interval causes.
+	// maxDeficit limits the pause that one expensive interval causes, and is the CPU time of the largest grant.
 	maxDeficit = 50 * cpuQuantum
+	// The requests of a Calls step are spread so that their receivers use callCoreFraction of the cores.
+	callCoreFraction = 0.25
 	// busyFractionInterval is the time constant of coreAccount.busyFraction.
 	busyFractionInterval = time.Second
 )
@@ -73,7 +75,12 @@ func (p *corePolicy) sampleIdleTime(now time.Time) {
 	p.idleTime, p.grantedTime, p.sampledAt = idleTime, 0, now
 }
 
-func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, retryAt time.Time) {
+// convertGrantSize takes the ByteCount of a request or grant. Servers of release 0.5.0 send small numbers, which mean cpuQuantum.
+func convertGrantSize(nanoseconds int) time.Duration {
+	return min(maxDeficit, max(cpuQuantum, time.Duration(nanoseconds)))
+}
+
+func (p *corePolicy) tryGrant(now time.Time, _ string, nanoseconds int) (granted grant, retryAt time.Time) {
 	if retryAt = p.nextGrantAt.Add(-timerAllowance); now.Before(retryAt) {
 		return grant{}, retryAt
 	}
@@ -82,9 +89,10 @@ func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, re
 	if now.Sub(p.lastUrgentAt) < maxAcquireWait {
 		minCoreCount *= urgentCoreFactor
 	}
-	p.grantedTime += cpuQuantum
-	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuQuantum.Seconds() / max(minCoreCount, p.spareCoreCount)))
-	return grant{ByteCount: 1}, time.Time{}
+	cpuTime := convertGrantSize(nanoseconds)
+	p.grantedTime += cpuTime
+	p.nextGrantAt = getLater(now, p.nextGrantAt).Add(convertSeconds(cpuTime.Seconds() / max(minCoreCount, p.spareCoreCount)))
+	return grant{ByteCount: int(cpuTime)}, time.Time{}
 }
 
 // coreAccount pays for this server's steps with its host's grants. The cost is the process's CPU time while a step runs. The receiver of
@@ -93,6 +101,8 @@ func (p *corePolicy) tryGrant(now time.Time, _ string, _ int) (granted grant, re
 type coreAccount struct {
 	*requester
 	credit time.Duration
+	// transitTime is that of the last grant.
+	transitTime time.Duration
 	// admittedCount counts the steps that hold a reservation. Of these, runningCount run, and networkCount of those have a receiver.
 	admittedCount, runningCount, networkCount int
 	lastChargeAt                              time.Time
@@ -103,26 +113,43 @@ type coreAccount struct {
 
 func newCoreAccount(host *requester) *coreAccount {
 	a := &coreAccount{requester: host}
-	a.useGrant = func(topology.ServerID, *grant) {
-		a.credit += cpuQuantum
+	a.getRequestSize = func() int { return int(a.computeRequiredTime()) }
+	a.useGrant = func(_ topology.ServerID, granted *grant) {
+		a.credit += convertGrantSize(granted.ByteCount)
+		a.transitTime = granted.transitTime
 		a.admitStepsLocked()
 	}
 	return a
 }
 
+// computeRequiredTime returns the CPU time that admits the first step, and keeps one core busy with the others during the next request.
+// On a host without free cores, that request takes many times cpuQuantum.
+func (a *coreAccount) computeRequiredTime() time.Duration {
+	followingTime := time.Duration(len(a.steps.waiters)-1) * reservedCPUTime
+	return a.steps.getFirst().work.CPUTime + reservedCPUTime - a.credit + min(a.transitTime, followingTime)
+}
+
+// admitStepsLocked charges a step of Calls in advance, so that the arbiter delays the steps of other servers while its receivers work.
 func (a *coreAccount) admitStepsLocked() {
-	for a.credit > 0 && a.steps.getFirst() != nil {
-		a.credit, a.admittedCount = a.credit-reservedCPUTime, a.admittedCount+1
+	for first := a.steps.getFirst(); first != nil && a.credit > first.work.CPUTime; first = a.steps.getFirst() {
+		a.credit -= first.work.CPUTime + reservedCPUTime
+		a.admittedCount++
 		a.steps.finishFirst(leasePart{})
 	}
-	if a.admittedCount == 0 {
-		a.credit = min(a.credit, cpuQuantum)
+	if a.admittedCount == 0 && a.steps.getFirst() == nil {
+		a.credit = min(a.credit, max(cpuQuantum, min(a.transitTime, maxDeficit)))
 	}
 	a.requestGrantLocked()
 }
 
 // admitStep waits for credit, and then for admitRest.
 func (a *coreAccount) admitStep(ctx context.Context, work Work, permit *Permit, admitRest func() error) error {
+	if work.Kind == Calls {
+		// Their receivers may hold a job that waits for them.
+		work.Priority.RiskLevel = maxLevel
+		work.CPUTime = min(work.CPUTime, maxDeficit-reservedCPUTime)
+		permit.Duration = convertSeconds(work.CPUTime.Seconds() / (callCoreFraction * float64(runtime.NumCPU())))
+	}
 	stopWait := measureWait(&permit.Waits[Host])
 	a.mutex.Lock()
 	queued := a.steps.add(GetOrderTime(work), 1)

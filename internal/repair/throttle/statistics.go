@@ -7,7 +7,7 @@ import (
 
 var (
 	resourceNames = [resourceCount]string{Host: "host", Link: "link", Setting: "setting"}
-	kindNames     = [kindCount]string{Compute: "compute", Disk: "disk", Dial: "dial", Send: "send"}
+	kindNames     = [kindCount]string{Compute: "compute", Disk: "disk", Dial: "dial", Send: "send", Calls: "calls"}
 )
 
 // stepTimes holds nanoseconds, summed over all steps.

@@ -19,6 +19,8 @@ const (
 	Dial
 	// Send sends up to Work.ByteCount bytes to Work.Peer on an open connection, and waits for the acknowledgement.
 	Send
+	// Calls sends requests that cost their receivers Work.CPUTime, and for which these do not ask their own throttles.
+	Calls
 	kindCount
 )
 
@@ -46,6 +48,8 @@ type Work struct {
 	Kind      Kind
 	Peer      topology.ServerID
 	ByteCount int
+	// CPUTime is the estimate for Calls.
+	CPUTime time.Duration
 	// HasOtherSenders means that the rest of a group sends Peer as much at the same time.
 	HasOtherSenders bool
 	Priority        Priority
@@ -59,6 +63,8 @@ type Permit struct {
 	ByteCount int
 	// IsSerial means that the message's next fragment must wait for the acknowledgement of this one.
 	IsSerial bool
+	// Duration is the time over which Calls must be spread.
+	Duration time.Duration
 	// Waits holds the time for which the step has waited for each resource.
 	Waits Waits
 	// Finish must be called once, with the step's result, as soon as the step has ended. It does not block.

@@ -14,6 +14,7 @@ import (
 	"github.com/tinmoor/coset/internal/share/shareapi"
 	"github.com/tinmoor/coset/internal/topology"
 	"github.com/tinmoor/coset/internal/transport"
+	"github.com/tinmoor/coset/internal/wait"
 )
 
 // Result holds the answers to one probe.
@@ -73,13 +74,19 @@ func AddSegment(request *shareapi.ProbeRequest, id segment.ID, descriptor *segme
 // for that generation, which the others may hold too, and returns the generation with the higher rank.
 func ProbeServers(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
 	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
-	result := probeOnce(ctx, client, config, servers, request, timeout)
+	return ProbeServersEvenly(ctx, client, config, servers, request, timeout, 0)
+}
+
+// ProbeServersEvenly is ProbeServers that spreads the requests over sendDuration, and extends timeout by as much.
+func ProbeServersEvenly(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
+	request *shareapi.ProbeRequest, timeout, sendDuration time.Duration) *Result {
+	result := probeOnce(ctx, client, config, servers, request, timeout, sendDuration)
 	repeatedRequest, isNeeded := result.selectGenerations(request)
 	if !isNeeded {
 		return result
 	}
 	answeredServers := slices.DeleteFunc(slices.Clone(servers), func(server topology.ServerID) bool { return result.Failures[server] != nil })
-	repetition := probeOnce(ctx, client, config, answeredServers, repeatedRequest, timeout)
+	repetition := probeOnce(ctx, client, config, answeredServers, repeatedRequest, timeout, sendDuration)
 	repetition.selectGenerations(repeatedRequest)
 	result.repetitions = map[int]*Result{}
 	for position := range result.generations {
@@ -94,7 +101,7 @@ func ProbeServers(ctx context.Context, client *transport.Client, config *topolog
 
 // probeOnce leaves the holders with a higher decision in generations, and out of Holders.
 func probeOnce(ctx context.Context, client *transport.Client, config *topology.Config, servers []topology.ServerID,
-	request *shareapi.ProbeRequest, timeout time.Duration) *Result {
+	request *shareapi.ProbeRequest, timeout, sendDuration time.Duration) *Result {
 	result := &Result{
 		generations: map[int][]*generationAnswer{},
 		Holders:     make([]mrlrc.ShareSet, len(request.Segments)),
@@ -105,9 +112,9 @@ func probeOnce(ctx context.Context, client *transport.Client, config *topology.C
 	}
 	message := shareapi.Probe.NewMessage(request, nil)
 	done := make(chan *transport.Call, len(servers))
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout+sendDuration)
 	defer cancel()
-	for _, server := range servers {
+	for _, server := range wait.IterateEvenly(ctx, servers, sendDuration) {
 		client.Go(ctx, server, &transport.Call{Request: message}, done)
 	}
 	for range servers {
