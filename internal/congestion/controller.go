@@ -103,6 +103,8 @@ type Controller struct {
 	drainStart time.Time
 	drainCount int
 	hasDrained bool
+	// longDelay is 0, or a delay far above the base, which the drains must outlast; see long_delay.go.
+	longDelay time.Duration
 	// drainedLimit is the limit when a drain last gave a window its base.
 	drainedLimit float64
 	// periodDelay is the lowest since then.
@@ -157,7 +159,7 @@ func (c *Controller) findDrain(now time.Time) (start time.Time, duration time.Du
 		// whatever it takes for the base.
 		return now.Truncate(minDrainInterval), min(max(minDrainDuration, c.delay*9/8), minDrainInterval/4)
 	}
-	duration, interval := max(minDrainDuration, drainBaseCount*c.base), minDrainInterval
+	duration, interval := max(minDrainDuration, drainBaseCount*max(c.base, c.longDelay)), minDrainInterval
 	// A base that is somewhat too high must not skip the drains that correct it. Its load would also spoil those of the others.
 	roundTrip := max(min(c.base, c.lowestDelay), c.base*2/3)
 	for interval < drainsPerInterval*drainBaseCount*roundTrip && interval < resetTimeout {
@@ -200,6 +202,7 @@ func (c *Controller) updateBase(sample Sample) bool {
 	drainStart, drainDuration := c.findDrain(sample.StartTime)
 	elapsed := sample.StartTime.Sub(drainStart)
 	if drainStart.After(c.drainStart) {
+		c.reviewPreviousDrain()
 		c.drainStart, c.drainCount, c.maxForeignDelay = drainStart, 0, baseGrowthFactor*c.GetForeignDelay()
 	}
 	switch {
@@ -222,7 +225,7 @@ func (c *Controller) updateBase(sample Sample) bool {
 }
 
 func (c *Controller) recordDrainedDelay(delay time.Duration) {
-	c.drainedDelays = append(c.drainedDelays[max(0, len(c.drainedDelays)-baseSampleCount+1):], delay)
+	c.drainedDelays = append(c.drainedDelays[max(0, len(c.drainedDelays)-c.getBaseSampleCount()+1):], delay)
 	quantile := c.settings.Quantile + baseQuantileMargin
 	// Jitter delays every sample a little. The bursts of clients delay some samples by much, and are no part of the base.
 	jitter := selectQuantile(c.drainedDelays, quantile/2) - c.lowestDelay

@@ -48,6 +48,8 @@ type linkModel struct {
 	isUrgent      bool
 	// jitter is the most that each probe is delayed at random, whatever the load.
 	jitter time.Duration
+	// medianCoreWait, unless it is 0, is the wait for a core after each message; see sendFragmentOnSaturatedHosts.
+	medianCoreWait time.Duration
 	// machines has the hosts that pause, by index.
 	machines map[int]*pausingMachine
 
@@ -205,6 +207,10 @@ func (m *linkModel) addSender(sender *windowPolicy) {
 }
 
 func (m *linkModel) sendFragment(host string, granted grant, onReleased func(*releaseRequest)) {
+	if m.medianCoreWait > 0 {
+		m.sendFragmentOnSaturatedHosts(granted, onReleased)
+		return
+	}
 	hostIndex, _ := strconv.Atoi(host)
 	release := &releaseRequest{Lease: granted.Lease, IsDelivered: true}
 	if granted.NeedsProbe {
