@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/tinmoor/coset/internal/catalog/backlog"
 	"github.com/tinmoor/coset/internal/fairqueue"
 	"github.com/tinmoor/coset/internal/identity"
@@ -16,6 +18,9 @@ const (
 	// mutationSlotCount is about 25,000 mutations per second at a round trip of 20 ms between voters with hard disks.
 	mutationSlotCount = 1024
 	maxAdmissionWait  = 2 * time.Second
+	// All targets of a repair job ask for the placements of its segments at once, and each query computes for about 10 ms. They get
+	// the processors over segmentQueryDivisor, because a voter reads no lookup from its sockets while all processors are busy.
+	segmentQueryDivisor = 4
 	// A leaderless lookup reads on 8 voters, and the lookup with ReadIndex to which it falls back on 2. So it is refused much earlier.
 	maxLeaderlessWait = 100 * time.Millisecond
 )
@@ -54,6 +59,8 @@ type admission struct {
 	queryEntry, requestEntry entryQueues
 	// A lab's request holds a slot of lookups or queries while it reads the database, and one of mutations during its proposal.
 	lookups, queries, mutations *fairqueue.Queue
+	// A server's query for the placements of segments holds a slot of segmentQueries while it reads the database.
+	segmentQueries *semaphore.Weighted
 }
 
 func newAdmission() admission {
@@ -68,6 +75,8 @@ func newAdmission() admission {
 		lookups:      fairqueue.New("the catalog", "lookups", max(minLookupSlotCount, processorCount)),
 		queries:      fairqueue.New("the catalog", "queries", max(2, processorCount-1)),
 		mutations:    fairqueue.New("the catalog", "mutations", mutationSlotCount),
+
+		segmentQueries: semaphore.NewWeighted(int64(max(1, processorCount/segmentQueryDivisor))),
 	}
 }
 
@@ -92,4 +101,16 @@ func admitRequest(ctx context.Context, queue *fairqueue.Queue) (release func(), 
 
 func (a admission) admitLeaderlessLookup(ctx context.Context, peer *identity.Peer) (release func(), err error) {
 	return a.lookups.Acquire(ctx, peer.Name, maxLeaderlessWait)
+}
+
+// admitSegmentQuery refuses no server, so that no overload stops repair. A lab's query has a slot of queries instead.
+func (a admission) admitSegmentQuery(ctx context.Context, peer *identity.Peer) (release func(), err error) {
+	if !peer.IsServer() {
+		return func() {}, nil
+	}
+	err = a.segmentQueries.Acquire(ctx, 1)
+	if err != nil {
+		return nil, err
+	}
+	return func() { a.segmentQueries.Release(1) }, nil
 }

@@ -152,13 +152,24 @@ func (s *Service) registerUploadQueries() {
 		})
 }
 
+func (s *Service) handleSegments(ctx context.Context, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
+	err := catalog.CheckBatchSize(len(*ids))
+	if err != nil {
+		return nil, err
+	}
+	return readLinearizable(ctx, s, func(view *queries.View) (*[]topology.PlacementID, error) {
+		release, err := s.admission.admitSegmentQuery(ctx, peer)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		isVisible := func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) }
+		return new(view.GetSegmentPlacements(*ids, s.grants.NewDecision(view).NewSegmentFilter(peer, isVisible))), nil
+	})
+}
+
 func (s *Service) registerSegmentQueries() {
-	registerQuery(s, catalog.SegmentsEndpoint,
-		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
-		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]topology.PlacementID, error) {
-			isVisible := func(bucket string) bool { return peer.IsServer() || isBucketVisible(peer, bucket) }
-			return new(view.GetSegmentPlacements(*ids, s.grants.NewDecision(view).NewSegmentFilter(peer, isVisible))), nil
-		})
+	registerInQueue(s, s.admission.queryEntry, catalog.SegmentsEndpoint, s.handleSegments)
 	registerQuery(s, catalog.SourcesEndpoint,
 		func(_ *identity.Peer, ids *[]segment.ID) error { return catalog.CheckBatchSize(len(*ids)) },
 		func(view *queries.View, peer *identity.Peer, ids *[]segment.ID) (*[]catalog.SegmentRecord, error) {

@@ -99,7 +99,14 @@ func newLinkPolicy() *windowPolicy {
 	p := newWindowPolicy(minLinkFragmentBytes, congestion.Settings{
 		MinLimit: minLinkWindowBytes, Quantile: linkQuantile, IgnoresPauses: true, HasDeliveries: true,
 	})
-	p.getTarget = func() time.Duration { return max(minLinkTarget, p.controller.GetBase()/linkTargetDivisor) }
+	p.getTarget = func() time.Duration {
+		roundTrip, foreignDelay := p.controller.GetBase(), p.controller.GetForeignDelay()
+		if 2*foreignDelay > roundTrip {
+			// A target that grew with the long queue of a client's transfer would take a tenth of that transfer's rate.
+			roundTrip -= foreignDelay
+		}
+		return max(minLinkTarget, roundTrip/linkTargetDivisor)
+	}
 	return p
 }
 

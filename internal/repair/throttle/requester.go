@@ -18,9 +18,9 @@ type requester struct {
 	throttle *Throttle
 	resource resourceID
 	selector *arbiterSelector
-	// getRequestSize returns acquireRequest.ByteCount, and useGrant admits the steps that a grant covers. Both are called under the mutex.
-	getRequestSize func() int
-	useGrant       func(arbiter topology.ServerID, granted *grant)
+	// completeRequest sets the size of a request for the waiting steps, and useGrant admits the steps that a grant covers. Both are called under the mutex.
+	completeRequest func(request *acquireRequest)
+	useGrant        func(arbiter topology.ServerID, granted *grant)
 	// lastProbedReceiver is set for a link.
 	lastProbedReceiver atomic.Pointer[topology.ServerID]
 
@@ -34,7 +34,7 @@ type requester struct {
 
 func (t *Throttle) newRequester(id resourceID, selector *arbiterSelector) *requester {
 	r := &requester{throttle: t, resource: id, selector: selector}
-	r.getRequestSize = r.sumWaitingBytes
+	r.completeRequest = r.addWaitingBytes
 	r.useGrant = r.divideGrant
 	return r
 }
@@ -89,20 +89,19 @@ func (r *requester) requestGrantLocked() {
 	request := &acquireRequest{
 		Resource: r.resource, OrderNanoseconds: first.orderTime.UnixNano(), IsUrgent: first.work.Priority.UrgencyLevel > 0, HasClients: r.throttle.hasClients(),
 	}
-	request.ByteCount = r.getRequestSize()
+	r.completeRequest(request)
 	r.pending = append(r.pending, first.orderTime)
 	go r.fetchGrant(first.orderTime, request)
 }
 
-// sumWaitingBytes stops at the step that reaches maxFragmentBytes.
-func (r *requester) sumWaitingBytes() (byteCount int) {
+// addWaitingBytes stops at the step that reaches maxFragmentBytes.
+func (r *requester) addWaitingBytes(request *acquireRequest) {
 	for _, step := range r.steps.waiters {
-		byteCount += step.byteCount
-		if byteCount >= maxFragmentBytes {
+		request.ByteCount += step.byteCount
+		if request.ByteCount >= maxFragmentBytes {
 			break
 		}
 	}
-	return byteCount
 }
 
 func (r *requester) fetchGrant(orderTime time.Time, request *acquireRequest) {

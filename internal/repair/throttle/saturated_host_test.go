@@ -61,7 +61,7 @@ func newSaturatedModel(seed uint64, roundTrip, medianCoreWait time.Duration, isU
 func TestWindowsOpenAgainOnHostsWithoutFreeCores(t *testing.T) {
 	getMachineTarget := func() time.Duration { return wideRoundTrip / machineTargetDivisor }
 	for _, medianCoreWait := range []time.Duration{20 * time.Millisecond, 100 * time.Millisecond} {
-		for _, isUrgent := range []bool{false, true} {
+		for isUrgent, minUtilization := range map[bool]float64{false: 0.1, true: 0.5} {
 			t.Run(fmt.Sprintf("wait=%v/urgent=%v", medianCoreWait, isUrgent), func(t *testing.T) {
 				for seed := range seedCount / 2 {
 					for name, model := range map[string]*linkModel{
@@ -70,8 +70,7 @@ func TestWindowsOpenAgainOnHostsWithoutFreeCores(t *testing.T) {
 					} {
 						// The mean covers the term of one arbiter.
 						utilization := model.runFor(termDuration).utilization
-						t.Logf("%s, seed %d: %.2f", name, seed, utilization)
-						require.Greater(t, utilization, 0.0, "%s, seed %d", name, seed)
+						require.Greater(t, utilization, minUtilization, "%s, seed %d", name, seed)
 					}
 				}
 			})
@@ -79,15 +78,15 @@ func TestWindowsOpenAgainOnHostsWithoutFreeCores(t *testing.T) {
 	}
 }
 
-func TestReadsRegainTheirLatencyWhenCoresAreFreeAgain(t *testing.T) {
+func TestBaseFallsWhenCoresAreFreeAgain(t *testing.T) {
 	for seed := range seedCount / 2 {
 		senders := []*windowPolicy{newLinkPolicy(), newLinkPolicy(), newLinkPolicy(), newLinkPolicy()}
 		model := newSaturatedModel(seed, wideRoundTrip, 50*time.Millisecond, false, senders...)
 		model.runFor(3 * time.Minute)
 		model.medianCoreWait = 0
-		for range 10 {
-			model.runFor(30 * time.Second)
-			t.Log(seed, senders[0].controller.GetBase(), senders[1].controller.GetBase(), senders[2].controller.GetBase(), senders[3].controller.GetBase())
+		model.runFor(90 * time.Second)
+		for _, sender := range senders {
+			require.Less(t, sender.controller.GetBase(), wideRoundTrip+2*minLinkTarget, "seed %d", seed)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package throttle
 
 import (
 	"context"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -14,8 +15,10 @@ import (
 const (
 	// Repair gets the cores of a shared host that are idle beyond idleCoreFraction. Above that utilization, the wait for a core rises steeply.
 	idleCoreFraction = 0.25
-	// idleSampleInterval is 10 ticks of the kernel's counters. The limit follows the samples with the time constant idleTimeConstant.
-	idleSampleInterval, idleTimeConstant = 100 * time.Millisecond, 300 * time.Millisecond
+	// idleSampleInterval is 10 ticks of the kernel's counters.
+	idleSampleInterval = 100 * time.Millisecond
+	// A grant costs the host up to maxCostFactor times its CPU time, because no step pays for wake-ups or garbage collection.
+	maxCostFactor = 3
 	// On a saturated host it gets minCoreFraction of the cores, and urgentCoreFactor times as much while an urgent job waits.
 	minCoreFraction, urgentCoreFactor = 0.125, 4
 	// minClusterCoreCount is the lowest sum over all hosts, because the handshakes of one placement cost 10 CPU-seconds
@@ -26,8 +29,11 @@ const (
 	reservedCPUTime = cpuQuantum / 2
 	// maxDeficit limits the pause that one expensive interval causes, and is the CPU time of the largest grant.
 	maxDeficit = 50 * cpuQuantum
-	// The requests of a Calls step are spread so that their receivers use callCoreFraction of the cores.
-	callCoreFraction = 0.25
+	// The requests of a Calls step are spread so that their receivers use callCoreFraction of the cores, or one core if that is more.
+	callCoreFraction = 0.1
+	// The arbiter serves the jobs that were planned within orderJitter of each other in a random order. Otherwise all cores would run
+	// the servers of one placement, and more of those would be busy at once than a read has spare shares.
+	orderJitter = time.Second
 	// busyFractionInterval is the time constant of coreAccount.busyFraction.
 	busyFractionInterval = time.Second
 )
@@ -63,15 +69,16 @@ func (p *corePolicy) observeRequest(now time.Time, request *acquireRequest) {
 
 func (*corePolicy) releaseLease(time.Time, *releaseRequest) {}
 
-// sampleIdleTime updates spareCoreCount. The first grant of a rebuild takes it from the whole period since the previous one.
+// sampleIdleTime updates spareCoreCount. It starts from the rate that was granted, so a limit that was unused cannot admit a burst.
 func (p *corePolicy) sampleIdleTime(now time.Time) {
 	elapsed := now.Sub(p.sampledAt)
 	if p.readIdleTime == nil || elapsed < idleSampleInterval {
 		return
 	}
 	idleTime := p.readIdleTime()
-	availableCoreCount := min(p.hostCoreCount, max(0, idleTime-p.idleTime).Seconds()/elapsed.Seconds()) + p.grantedTime.Seconds()/elapsed.Seconds()
-	p.spareCoreCount += (availableCoreCount - idleCoreFraction*p.hostCoreCount - p.spareCoreCount) * min(1, elapsed.Seconds()/idleTimeConstant.Seconds())
+	idleCoreCount := min(p.hostCoreCount, max(0, idleTime-p.idleTime).Seconds()/elapsed.Seconds())
+	grantedCoreCount := p.grantedTime.Seconds() / elapsed.Seconds()
+	p.spareCoreCount = grantedCoreCount + (idleCoreCount-idleCoreFraction*p.hostCoreCount)/maxCostFactor
 	p.idleTime, p.grantedTime, p.sampledAt = idleTime, 0, now
 }
 
@@ -113,7 +120,10 @@ type coreAccount struct {
 
 func newCoreAccount(host *requester) *coreAccount {
 	a := &coreAccount{requester: host}
-	a.getRequestSize = func() int { return int(a.computeRequiredTime()) }
+	a.completeRequest = func(request *acquireRequest) {
+		request.ByteCount = int(min(maxDeficit, a.computeRequiredTime()))
+		request.OrderNanoseconds += int64(rand.N(orderJitter))
+	}
 	a.useGrant = func(_ topology.ServerID, granted *grant) {
 		a.credit += convertGrantSize(granted.ByteCount)
 		a.transitTime = granted.transitTime
@@ -148,7 +158,7 @@ func (a *coreAccount) admitStep(ctx context.Context, work Work, permit *Permit, 
 		// Their receivers may hold a job that waits for them.
 		work.Priority.RiskLevel = maxLevel
 		work.CPUTime = min(work.CPUTime, maxDeficit-reservedCPUTime)
-		permit.Duration = convertSeconds(work.CPUTime.Seconds() / (callCoreFraction * float64(runtime.NumCPU())))
+		permit.Duration = convertSeconds(work.CPUTime.Seconds() / max(1, callCoreFraction*float64(runtime.NumCPU())))
 	}
 	stopWait := measureWait(&permit.Waits[Host])
 	a.mutex.Lock()

@@ -3,6 +3,7 @@ package throttle
 import (
 	"math"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -119,7 +120,13 @@ func TestRepairTakesTheIdleCoresOfASharedHost(t *testing.T) {
 			}
 			return repairTime.Seconds() / duration.Seconds()
 		}
-		require.Greater(t, measureRepairCores(0, 100*time.Millisecond), 5.5*costFactor, "at the start")
+		var startupCoreCounts []float64
+		for range 20 {
+			startupCoreCounts = append(startupCoreCounts, measureRepairCores(0, idleSampleInterval))
+		}
+		require.Greater(t, startupCoreCounts[0], 1.9*costFactor, "at the start, cost factor %v", costFactor)
+		require.Less(t, slices.Max(startupCoreCounts), 6.5, "cost factor %v", costFactor)
+		require.Greater(t, startupCoreCounts[19], 5.5, "after 2 s, cost factor %v", costFactor)
 		for clientCoreCount, expected := range map[float64]float64{0: 6, 4: 2, 8: 0.25 * costFactor} {
 			measureRepairCores(clientCoreCount, 5*time.Second)
 			require.InEpsilon(t, expected, measureRepairCores(clientCoreCount, time.Second), 0.1, "cost factor %v, clients on %v cores", costFactor, clientCoreCount)
