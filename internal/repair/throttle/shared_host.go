@@ -135,7 +135,7 @@ func newCoreAccount(host *requester) *coreAccount {
 // computeRequiredTime returns the CPU time that admits the first step, and keeps one core busy with the others during the next request.
 // On a host without free cores, that request takes many times cpuQuantum.
 func (a *coreAccount) computeRequiredTime() time.Duration {
-	followingTime := time.Duration(len(a.steps.waiters)-1) * reservedCPUTime
+	followingTime := time.Duration(len(a.steps.waiters)+a.admittedCount-1) * reservedCPUTime
 	return a.steps.getFirst().work.CPUTime + reservedCPUTime - a.credit + min(a.transitTime, followingTime)
 }
 

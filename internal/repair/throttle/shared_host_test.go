@@ -34,8 +34,7 @@ func TestSlowRequestsToTheArbiterDoNotLimitTheCPUTime(t *testing.T) {
 		}
 		sender := throttles[topology.ServerID{}]
 		require.NotEqual(t, sender.self.Server, sender.cores.selector.selectArbiter())
-		ctx, cancel := context.WithTimeout(t.Context(), duration)
-		defer cancel()
+		ctx, cancel := context.WithCancel(t.Context())
 		core := make(chan struct{}, 1)
 		start := time.Now()
 		var workers sync.WaitGroup
@@ -55,9 +54,15 @@ func TestSlowRequestsToTheArbiterDoNotLimitTheCPUTime(t *testing.T) {
 				}
 			})
 		}
+		// The first period has the handshake, and the first grant, which precedes any measured round trip.
+		time.Sleep(duration)
+		initialNanoseconds := processNanoseconds.Load()
+		time.Sleep(duration)
+		usedNanoseconds := processNanoseconds.Load() - initialNanoseconds
+		cancel()
 		workers.Wait()
 		// One cpuQuantum per round trip is 0.04 cores.
-		assert.InEpsilon(t, coreCount, float64(processNanoseconds.Load())/float64(duration), 0.15)
+		assert.InEpsilon(t, coreCount, float64(usedNanoseconds)/float64(duration), 0.15)
 	})
 }
 
