@@ -8,7 +8,7 @@ All runs had 32 AMD EPYC vCPUs that ran nothing else. A temporary build timed ea
 
 ## Where the slow reads waited
 
-A window has about 3,400 reads, so a ratio of 1.3 allows 34 that take over 1.3 times the healthy p99. Three runs had 120 to 150.
+A window has about 3,400 reads, so a ratio of 1.3 allows 34 that take over 1.3 times the healthy p99. Three runs had 114 to 145.
 
 | Seconds from the loss | Work | Busy cores; healthy is 8 | Slow reads | They waited for |
 |---|---|---|---|---|

@@ -6,7 +6,7 @@
 
 **Causes.**
 
-1. Only a drain raises the base. It lasted 120 ms, and the smallest window starts one probe in several hundred. So the base needed about 100 drains to follow the delay, and the window stayed at its minimum.
+1. Only a drain raises the base. It lasted 120 ms, and the smallest window starts one probe in several hundred milliseconds. So the base needed about 100 drains to follow the delay, and the window stayed at its minimum.
 2. A server on a shared host got 4 ms of CPU time per round trip to its arbiter.
 
 **Fix.** While the delay is twice the base and a drain has had few samples, drains last five times that delay, and the base comes from 12 samples in place of 36. A request for CPU time covers the last round trip to the arbiter.
