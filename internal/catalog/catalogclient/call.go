@@ -86,6 +86,10 @@ type call[Request, Value any] struct {
 	blockedErr error
 	// leaderRefusal is the last refusal for overload of a call to the leader. The answers of followers would hide it in lastErr.
 	leaderRefusal error
+	// refusingLeader is the leader whose last answer was such a refusal, or nil. isLeaderConfirmed is set if another voter has
+	// named it in the last round that asked them. The call then only has to wait, however long the refusals last.
+	refusingLeader    *topology.ServerID
+	isLeaderConfirmed bool
 	// rejecters are the servers with which the TLS handshake failed on a certificate or on the protocol version.
 	rejecters []topology.ServerID
 	// hasReply is set once a server has accepted the certificate.
@@ -165,8 +169,13 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 			if backlog.IsRefusal(result.err) && len(c.pending) == 0 {
 				_ = c.waitForPermit(ctx) // It fails only when ctx ends, which ends the loop.
 			}
-			if !c.pacer.recordResult(result.err, result.duration) {
-				startCount = 0
+			if c.confirmsRefusingLeader(result) {
+				c.isLeaderConfirmed = true
+				c.candidates = nil
+			} else if !c.pacer.recordResult(result.err, result.duration) {
+				if !c.isLeaderConfirmed || len(c.candidates) > 0 { // Otherwise the end of the round has the same delay.
+					startCount = 0
+				}
 			} else if c.query != nil && result.isAnswer() {
 				startCount = c.countMissingAttempts()
 			}
@@ -194,6 +203,19 @@ func (c *call[Request, Value]) runAttempts(ctx context.Context) (*catalog.Reply[
 	return nil, addContextError(ctx, cmp.Or(c.blockedErr, newUnreachableError(cmp.Or(c.leaderRefusal, c.lastErr))))
 }
 
+// confirmsRefusingLeader reports whether result is that of another voter, which names refusingLeader.
+func (c *call[Request, Value]) confirmsRefusingLeader(result attemptResult[Value]) bool {
+	if c.refusingLeader == nil || result.err != nil || result.reply.Value != nil || result.reply.Leader == nil {
+		return false
+	}
+	return *result.reply.Leader == *c.refusingLeader && result.server != *c.refusingLeader
+}
+
+// isLeaderCheckRound reports whether this round also asks the other voters, although the leader is overloaded.
+func (c *call[Request, Value]) isLeaderCheckRound() bool {
+	return c.roundCount%leaderCheckInterval == leaderCheckInterval-1
+}
+
 // isWithoutConnection reports whether the call has got no reply, and all of its attempts still wait for their dial.
 func (c *call[Request, Value]) isWithoutConnection() bool {
 	isConnected := func(server topology.ServerID) bool { return c.client.transport.GetLoad(server).IsConnected }
@@ -212,11 +234,14 @@ func (c *call[Request, Value]) countMissingAttempts() int {
 func (c *call[Request, Value]) startRound() {
 	c.roundCount++
 	switch {
-	case c.route == toAnyServer:
+	case c.route == toAnyServer || c.isLeaderConfirmed:
 	case c.roundCount >= searchRoundCount:
 		c.refresh = c.client.startRefresh(c.client.getMapVersion() + 1)
 	case c.client.leader.Load() == nil:
 		c.refresh = c.client.startRefresh(0)
+	}
+	if c.isLeaderCheckRound() {
+		c.isLeaderConfirmed = false
 	}
 	c.candidates = c.client.listCandidates(c.route)
 	// Too few voters may be up to confirm a rejection. After any reply, the rejecters are at fault, as with a wrong clock.
@@ -279,6 +304,10 @@ func (c *call[Request, Value]) sendRequest(ctx, dialContext context.Context, ser
 // handleResult reports whether result ends the call, and with which error.
 func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFinal bool, err error) {
 	c.finishAttempt(result)
+	if c.refusingLeader != nil && *c.refusingLeader == result.server && errcode.GetCode(result.err) != errcode.Overloaded {
+		c.refusingLeader = nil
+		c.isLeaderConfirmed = false
+	}
 	if result.err != nil {
 		if result.isAnswer() && c.query != nil {
 			return c.addAnswer(result)
@@ -288,8 +317,11 @@ func (c *call[Request, Value]) handleResult(result attemptResult[Value]) (isFina
 		if leader := c.client.leader.Load(); leader != nil && *leader == result.server {
 			if errcode.GetCode(result.err) != errcode.Overloaded {
 				c.client.leader.CompareAndSwap(leader, nil)
-			} else if c.route == toLeader && c.roundCount%leaderCheckInterval != leaderCheckInterval-1 {
-				c.candidates = nil // The other voters would only name the same leader.
+			} else if c.route == toLeader {
+				c.refusingLeader = leader
+				if !c.isLeaderCheckRound() {
+					c.candidates = nil // The other voters would only name the same leader.
+				}
 			}
 		}
 		if c.lastErr = result.err; catalog.IsBlockedBucketError(result.err) ||
