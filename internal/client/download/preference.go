@@ -29,13 +29,14 @@ type serverClasses struct {
 func (d *Downloader) classifyServers(servers []topology.ServerID) (classes serverClasses) {
 	now, clusterMap, lateDelay := wait.GetMonotonicTime(), d.catalog.GetCachedMap(), d.Window.GetEstimate().GetLateDelay()
 	for index, server := range servers {
-		load := d.GetLoad(server)
+		isListed := clusterMap == nil || clusterMap.GetServer(server).Up
+		load := d.GetLoad(server, isListed)
 		if !load.IsConnected {
 			classes.unconnected.Add(index)
 		}
 		isAvoided, isForDelay := d.Health.GetReadPenalty(server, now)
 		switch {
-		case transfer.IsUnresponsive(load, transfer.FrozenTimeout+lateDelay) || clusterMap != nil && !clusterMap.GetServer(server).Up:
+		case transfer.IsUnresponsive(load, transfer.FrozenTimeout+lateDelay) || !isListed:
 			classes.down.Add(index)
 		case isAvoided && !isForDelay:
 			classes.suspects.Add(index)

@@ -13,11 +13,12 @@ import (
 // avoid one, because a wrong guess costs a repair or another attempt. The link's late delay is added to it.
 const FrozenTimeout = 750 * time.Millisecond
 
-// GetLoad returns the transport's view of server. For an unreachable one it starts a dial, subject
-// to the transport's backoff, because an avoided server gets no call that would show its return.
-func (e *Engine) GetLoad(server topology.ServerID) transport.Load {
+// GetLoad returns the transport's view of server. For an unreachable one that isListed in the map, it starts a dial, subject
+// to the transport's backoff, because an avoided server gets no call that would show its return. The map shows the return of
+// any other, and the dials of all labs would keep an overloaded machine down.
+func (e *Engine) GetLoad(server topology.ServerID, isListed bool) transport.Load {
 	load := e.Transport.GetLoad(server)
-	if load.IsDown {
+	if load.IsDown && isListed {
 		e.Transport.StartDial(server, transport.Interactive)
 	}
 	return load

@@ -147,7 +147,7 @@ func (a *attempt) findBlockers(previousCheckTime time.Duration, isQueued bool) (
 func (a *attempt) observeServersLocked(waiting mrlrc.ShareSet, frozenDelay, now time.Duration) writestate.Observation {
 	u, observation := a.uploader, writestate.Observation{FrozenDelay: frozenDelay}
 	for index := range waiting.All() {
-		if transfer.IsUnresponsive(u.GetLoad(a.servers[index]), frozenDelay) {
+		if transfer.IsUnresponsive(u.GetLoad(a.servers[index], a.clusterMap.GetServer(a.servers[index]).Up), frozenDelay) {
 			observation.Unresponsive.Add(index)
 		}
 		u.Transport.Ping(a.servers[index])

@@ -32,7 +32,7 @@ type target struct {
 	servers    []topology.ServerID
 	dimension  int
 	// usable holds the servers that the map and this client both expect to accept a share. recipients also holds those
-	// that are believed down but would fail at once, since a share that arrives after all saves a repair.
+	// that only one of the two believes down, since a share that arrives after all saves a repair.
 	usable, recipients mrlrc.ShareSet
 	// needsAvoidedServers is set if the write rule depends on servers that have a penalty.
 	needsAvoidedServers bool
@@ -140,7 +140,10 @@ func (u *Uploader) scoreTarget(candidate *target, listed mrlrc.ShareSet) int {
 	now, frozenDelay := wait.GetMonotonicTime(), transfer.FrozenTimeout+u.Window.GetEstimate().GetLateDelay()
 	var avoided mrlrc.ShareSet
 	for index, server := range candidate.servers {
-		load := u.GetLoad(server)
+		load := u.GetLoad(server, listed.Has(index))
+		if load.IsDown && !listed.Has(index) {
+			continue
+		}
 		if load.UnresponsiveDuration > frozenDelay || load.PendingBytes > maxPendingBytes || load.PendingCallCount > maxPendingCallCount {
 			continue
 		}
