@@ -36,4 +36,4 @@ With 5 groups, puts wait after the death of any voter. With one voter per group,
 | 20 million files | About 2 minutes, from [the measured 45 MB/s](catalog-scale.md) |
 | 5 million files, on 32 cores at a load average of 450 | 2 minutes 22 s from the kill, in one run of `test/benchmark/catalog` |
 
-The figure for 20 million files is calculated, and was not measured with this design.
+The figure for 20 million files is calculated, and was not measured with this design. [The run at full size](full-size.md#joins) has since measured it.

@@ -138,6 +138,8 @@ Then 20 of those machines ran a gateway each, with twice the cores of the earlie
 The first answer is yes: the catalog carries 2,660 operations/s from a cold start, and the leader did not change after the cluster's start. That was 600 servers and 18,000 files, not 990 and 20 million.
 The second is no. The rebuild sent 0.37 Gbit/s per machine in its first 45 s, and took as long as before. A single server's rebuild was not repeated.
 
+[The next run](full-size.md) had 990 servers, 20 million files and the loss of a zone.
+
 ## What stands in the way
 
 | Gap | Measurement |
