@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tinmoor/coset/internal/catalog"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/catalog/objectlock"
 	"github.com/tinmoor/coset/internal/errcode"
 )
@@ -128,7 +129,7 @@ type pageReader func(context.Context, ListVersionsOptions) (listedPage, error)
 // page. So each page is followed by a read of the change log, and gets the former keys of the files that may have been renamed.
 func (c *Client) listAcrossRenames(ctx context.Context, bucket, prefix string, readPage pageReader) iter.Seq2[VersionInfo, error] {
 	return func(yield func(VersionInfo, error) bool) {
-		renames := &renameLog{client: c, bucket: bucket, prefix: prefix, deleted: map[string]Change{}, writtenSizes: map[int64]bool{}}
+		renames := &renameLog{client: c, bucket: bucket, prefix: prefix, deleted: map[string]Change{}}
 		start := ListVersionsOptions{ListOptions: ListOptions{Prefix: prefix, Limit: c.listAllPageLimit}}
 		page, err := readPage(ctx, start)
 		// A listing of one page is one state of the catalog. Any other starts again, because it must follow its cursor in the log.
@@ -158,7 +159,7 @@ func (c *Client) listAcrossRenames(ctx context.Context, bucket, prefix string, r
 	}
 }
 
-// renameLog holds the changes since the start of a listing. The change log shows a rename as a delete and a write of the same size.
+// renameLog finds the renames since the start of a listing.
 type renameLog struct {
 	client         *Client
 	bucket, prefix string
@@ -166,9 +167,10 @@ type renameLog struct {
 	cursor Cursor
 	// lastKey is the end of the last finished page.
 	lastKey string
-	// deleted holds the first delete of each key after lastKey.
-	deleted      map[string]Change
-	writtenSizes map[int64]bool
+	// deleted holds, for each key after lastKey, the first delete that may belong to a rename.
+	deleted    map[string]Change
+	detector   changelog.RenameDetector
+	lastDelete Change
 }
 
 // readChangesAndNextPage sends both requests at once, so the log costs no round trip. It returns the zero value after the last page.
@@ -197,17 +199,27 @@ func (r *renameLog) readChanges(ctx context.Context) error {
 			return errcode.New(errcode.Unavailable, "the changes of bucket %q during its listing are unknown, so renamed files may be omitted; list it again", r.bucket)
 		}
 		for _, change := range page.Changes {
-			_, wasDeleted := r.deleted[change.Key]
-			if change.Kind == ChangeWrite {
-				r.writtenSizes[change.Size] = true
-			} else if change.Kind == ChangeDelete && change.Key > r.lastKey && !wasDeleted {
-				r.deleted[change.Key] = change
-			}
+			r.recordChange(change)
 		}
 		r.cursor = page.Next
 		isTruncated = page.Truncated
 	}
 	return nil
+}
+
+func (r *renameLog) recordChange(change Change) {
+	isRename := false
+	switch change.Kind {
+	case ChangeWrite:
+		isRename = r.detector.RecordWrite(change.Key, change.Size, change.Time)
+	case ChangeDelete:
+		r.lastDelete = change
+		isRename = r.detector.RecordDelete(change.Key, change.Size, change.Time)
+	}
+	_, wasRenamed := r.deleted[r.lastDelete.Key]
+	if isRename && r.lastDelete.Key > r.lastKey && !wasRenamed {
+		r.deleted[r.lastDelete.Key] = r.lastDelete
+	}
 }
 
 // addFormerKeys returns the entries of page, with each version in its range that may have been renamed. That replaces a later version
@@ -219,10 +231,8 @@ func (r *renameLog) addFormerKeys(page listedPage) []VersionInfo {
 			continue
 		}
 		delete(r.deleted, key)
-		if r.writtenSizes[change.Size] {
-			info := ObjectInfo{Bucket: r.bucket, Key: key, Version: change.Version, Size: change.Size, ModifiedAt: change.ModifiedAt, TagsID: change.TagsID}
-			renamed[key] = VersionInfo{ObjectInfo: info, Latest: true}
-		}
+		info := ObjectInfo{Bucket: r.bucket, Key: key, Version: change.Version, Size: change.Size, ModifiedAt: change.ModifiedAt, TagsID: change.TagsID}
+		renamed[key] = VersionInfo{ObjectInfo: info, Latest: true}
 	}
 	r.lastKey = page.next.StartAfter
 	if len(renamed) == 0 {

@@ -81,3 +81,39 @@ func TestListAllHasEveryFileThatIsRenamedBetweenPages(t *testing.T) {
 		}
 	})
 }
+
+func TestListAllOmitsDeletedFilesThatWereNotRenamed(t *testing.T) {
+	t.Parallel()
+	clustertest.Run(t, clustertest.Options{}, func(t *testing.T, cluster *clustertest.Cluster) {
+		const bucket = clustertest.Bucket
+		client := clienttest.Open(t, cluster, coset.Options{})
+		client.SetListAllPageLimit(1)
+		deleteKey := func(key string) {
+			_, err := client.DeleteObjects(t.Context(), bucket, []coset.Deletion{{Key: key}})
+			require.NoError(t, err)
+		}
+		for index, key := range []string{"m", "n", "o", "overwritten", "source"} {
+			clienttest.PutData(t, client, key, make([]byte, index+1))
+		}
+		var listedKeys []string
+		for object, err := range client.ListAll(t.Context(), bucket, "") {
+			require.NoError(t, err)
+			listedKeys = append(listedKeys, object.Key)
+			if object.Key != "m" {
+				continue
+			}
+			clienttest.PutData(t, client, "b", make([]byte, 10))
+			for _, key := range []string{"temporary1", "temporary2"} {
+				clienttest.PutData(t, client, key, make([]byte, 10))
+				deleteKey(key)
+			}
+			// An S3 client renames by a copy and a delete, also a file that it has overwritten before.
+			clienttest.PutData(t, client, "overwritten", make([]byte, 20))
+			clienttest.PutData(t, client, "c", make([]byte, 20))
+			clienttest.PutData(t, client, "d", make([]byte, 5))
+			deleteKey("overwritten")
+			deleteKey("source")
+		}
+		require.Equal(t, []string{"m", "n", "o", "overwritten", "source"}, listedKeys)
+	})
+}

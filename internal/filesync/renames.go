@@ -8,11 +8,16 @@ import (
 	"sync"
 
 	"github.com/tinmoor/coset"
+	"github.com/tinmoor/coset/internal/catalog/changelog"
 	"github.com/tinmoor/coset/internal/errcode"
 )
 
 // maxRenameRoundCount ends the pursuit of a file that is renamed again before each visit.
 const maxRenameRoundCount = 100
+
+// maxCopyRoundCount is the number of rounds in which a write and a later delete of its size count as a rename. Short-lived files of
+// one size have the same changes, and must not fail the command.
+const maxCopyRoundCount = 50
 
 // VersionVisitor applies a command to a version. It returns coset.ErrNotFound if that is gone. isHandled means that the command needs
 // no further visit if the change log shows that this version was renamed, at whatever time.
@@ -23,6 +28,7 @@ type VersionVisitor func(context.Context, coset.ObjectInfo) (isHandled bool, err
 //
 // The bucket's change log shows a rename as a delete and a write, in either order. So after the delete of a version that the command has not
 // handled, the tracker visits every key under the prefix to which a version of the same size was written since the command's start.
+// After that first round it follows only what changelog.RenameDetector reports, so that files that come and go do not prolong the command.
 type RenameTracker struct {
 	client         *coset.Client
 	transfer       *TreeTransfer
@@ -34,6 +40,8 @@ type RenameTracker struct {
 	// handledSizes holds, by key, the sizes of the handled versions that have been deleted since. Another visit of that key replaces
 	// their results, so they are then missed after all.
 	handledSizes map[string][]int64
+	detector     changelog.RenameDetector
+	lastDelete   trackedDelete
 
 	mutex sync.Mutex
 	// isHandled has the result of each visit, and is false for a version that was gone.
@@ -44,6 +52,20 @@ type RenameTracker struct {
 type writtenKey struct {
 	last  coset.Change
 	sizes []int64
+}
+
+// trackedDelete is a delete, and what the command has done with its version.
+type trackedDelete struct {
+	coset.Change
+	isHandled, isMissed bool
+}
+
+// missedFiles says where the files may be that the command has yet to handle.
+type missedFiles struct {
+	// keys are the destinations of moves.
+	keys map[string]bool
+	// sizes select every written key that has had one of them.
+	sizes map[int64]bool
 }
 
 // NewRenameTracker must precede the command's listing of prefix.
@@ -79,11 +101,15 @@ func (t *RenameTracker) VisitRenamedFiles() error {
 		if err := t.transfer.waitUntilIdle(); err != nil {
 			return err
 		}
-		missedSizes, err := t.readChanges(round == 0)
-		if err != nil || len(missedSizes) == 0 {
+		missed, err := t.readChanges(round)
+		if err != nil {
 			return err
 		}
-		for _, version := range t.listCandidates(missedSizes) {
+		candidates := t.listCandidates(missed)
+		if len(candidates) == 0 {
+			return nil
+		}
+		for _, version := range candidates {
 			if err := t.StartVisit(version); err != nil {
 				return err
 			}
@@ -92,59 +118,92 @@ func (t *RenameTracker) VisitRenamedFiles() error {
 	return errcode.New(errcode.Unavailable, "other clients keep renaming files under %q, so some may be omitted; repeat the command", t.prefix)
 }
 
-// readChanges returns the sizes of the deleted versions that were not handled. After the first round only visited ones count, so that
-// files that come and go do not prolong the command. No visit may be running.
-func (t *RenameTracker) readChanges(isFirstRound bool) (missedSizes map[int64]bool, err error) {
-	missedSizes = map[int64]bool{}
+// readChanges reads the change log to its end. No visit may be running.
+func (t *RenameTracker) readChanges(round int) (missed missedFiles, err error) {
+	missed = missedFiles{keys: map[string]bool{}, sizes: map[int64]bool{}}
 	for page := (coset.ChangePage{Truncated: true}); page.Truncated; t.cursor = page.Next {
 		if page, err = t.client.ListChanges(t.transfer.Ctx, t.bucket, t.prefix, t.cursor); err != nil {
-			return nil, err
+			return missed, err
 		}
 		if page.HasGap {
-			return nil, errcode.New(errcode.Unavailable, "the changes under %q during the command are unknown, so renamed files may be omitted; repeat it", t.prefix)
+			return missed, errcode.New(errcode.Unavailable, "the changes under %q during the command are unknown, so renamed files may be omitted; repeat it", t.prefix)
 		}
 		for _, change := range page.Changes {
 			switch change.Kind {
 			case coset.ChangeWrite:
-				t.written[change.Key] = writtenKey{last: change, sizes: append(t.written[change.Key].sizes, change.Size)}
+				t.recordWrite(change, missed)
 			case coset.ChangeDelete:
-				delete(t.written, change.Key)
-				isHandled, isVisited := t.isHandled[change.Version]
-				if isHandled {
-					t.handledSizes[change.Key] = append(t.handledSizes[change.Key], change.Size)
-				} else if isVisited || isFirstRound {
-					missedSizes[change.Size] = true
-				}
+				t.recordDelete(change, round, missed)
 			}
 		}
 	}
-	return missedSizes, nil
+	return missed, nil
 }
 
-// listCandidates returns the last versions, unless they were visited, of the written keys that have had one of missedSizes. No visit may be running.
-func (t *RenameTracker) listCandidates(missedSizes map[int64]bool) (versions []coset.ObjectInfo) {
+func (t *RenameTracker) recordWrite(change coset.Change, missed missedFiles) {
+	t.written[change.Key] = writtenKey{last: change, sizes: append(t.written[change.Key].sizes, change.Size)}
+	if !t.detector.RecordWrite(change.Key, change.Size, change.Time) {
+		return
+	}
+	if t.lastDelete.isMissed {
+		missed.keys[change.Key] = true
+	} else if t.lastDelete.isHandled {
+		t.recordHandledSize(t.lastDelete.Change)
+	}
+}
+
+// recordDelete ignores, after round 0, a version that was neither visited nor the destination of a missed file's move.
+func (t *RenameTracker) recordDelete(change coset.Change, round int, missed missedFiles) {
+	isHandled, isVisited := t.isHandled[change.Version]
+	isMissed := !isHandled && (isVisited || round == 0 || missed.keys[change.Key])
+	t.lastDelete = trackedDelete{Change: change, isHandled: isHandled, isMissed: isMissed}
+	delete(t.written, change.Key)
+	delete(missed.keys, change.Key)
+	mayHaveCopy := t.detector.RecordDelete(change.Key, change.Size, change.Time)
+	if round > 0 && (!mayHaveCopy || round >= maxCopyRoundCount) {
+		return
+	}
+	if isMissed {
+		missed.sizes[change.Size] = true
+	} else if isHandled {
+		t.recordHandledSize(change)
+	}
+}
+
+func (t *RenameTracker) recordHandledSize(deleted coset.Change) {
+	t.handledSizes[deleted.Key] = append(t.handledSizes[deleted.Key], deleted.Size)
+}
+
+// listCandidates returns the last versions, unless they were visited, of the written keys that missed selects. No visit may be running.
+func (t *RenameTracker) listCandidates(missed missedFiles) (versions []coset.ObjectInfo) {
 	keysBySize := map[int64][]string{}
 	for key, written := range t.written {
 		for _, size := range written.sizes {
 			keysBySize[size] = append(keysBySize[size], key)
 		}
 	}
-	isListed := map[string]bool{}
-	pendingSizes := slices.Collect(maps.Keys(missedSizes))
-	for len(pendingSizes) > 0 {
-		size := pendingSizes[0]
-		pendingSizes = pendingSizes[1:]
-		for _, key := range keysBySize[size] {
-			last := t.written[key].last
-			if _, isVisited := t.isHandled[last.Version]; isVisited || isListed[key] {
-				continue
-			}
-			isListed[key] = true
-			versions = append(versions, coset.ObjectInfo{Bucket: t.bucket, Key: key, Version: last.Version, Size: last.Size})
-			pendingSizes = append(pendingSizes, t.handledSizes[key]...)
-			delete(t.handledSizes, key)
-		}
+	pendingKeys := slices.Collect(maps.Keys(missed.keys))
+	addKeysOfSize := func(size int64) {
+		pendingKeys = append(pendingKeys, keysBySize[size]...)
 		delete(keysBySize, size)
+	}
+	for size := range missed.sizes {
+		addKeysOfSize(size)
+	}
+	isListed := map[string]bool{}
+	for len(pendingKeys) > 0 {
+		key := pendingKeys[0]
+		pendingKeys = pendingKeys[1:]
+		last := t.written[key].last
+		if _, isVisited := t.isHandled[last.Version]; isVisited || isListed[key] {
+			continue
+		}
+		isListed[key] = true
+		versions = append(versions, coset.ObjectInfo{Bucket: t.bucket, Key: key, Version: last.Version, Size: last.Size})
+		for _, size := range t.handledSizes[key] {
+			addKeysOfSize(size)
+		}
+		delete(t.handledSizes, key)
 	}
 	return versions
 }

@@ -15,7 +15,7 @@ A rename between two pages, to a key before the cursor, still hid the file. Each
 
 | Reader | Gets | Why |
 |---|---|---|
-| `ListAll`, `ListAllVersions`, `ls`, `check-md5` | The former key, in its position, if a version of that size was written meanwhile | The new key would break the order, and a program that writes into its prefix would meet its own files |
+| `ListAll`, `ListAllVersions`, `ls`, `check-md5` | The former key, in its position, if the log shows [a move or a possible copy](short-lived-files-look-renamed.md) | The new key would break the order, and a program that writes into its prefix would meet its own files |
 | `get -r`, `sync` | A visit of the new key, as `cp -r` has | They need the contents |
 | A mounted directory | The keys that were written meanwhile | It sorts the whole listing |
 
