@@ -12,8 +12,15 @@ func CoversKey(prefix, key string) bool { return prefix == key || CoversListing(
 
 // CoversListing reports whether prefix covers every key that starts with listed.
 func CoversListing(prefix, listed string) bool {
-	remainder, hasPrefix := strings.CutPrefix(listed, prefix)
-	return hasPrefix && (prefix == "" || strings.HasSuffix(prefix, "/") || strings.HasPrefix(remainder, "/"))
+	return strings.HasPrefix(listed, GetCoveredDirectory(prefix))
+}
+
+// GetCoveredDirectory returns the shortest listing that prefix covers. It is empty or ends in a slash.
+func GetCoveredDirectory(prefix string) string {
+	if prefix == "" || strings.HasSuffix(prefix, "/") {
+		return prefix
+	}
+	return prefix + "/"
 }
 
 // ListCoveringPrefixes yields each prefix that covers key, shortest first.

@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
@@ -69,5 +70,25 @@ func TestRestoreKeepsEveryRenamedFileUnderOneOfItsNames(t *testing.T) {
 		require.NotContains(t, f.runCommand(0, "ls", "archive"), "second")
 		require.Equal(t, string(f.contents["copied"]), f.runCommand(0, "get", bucket+"/first", "-"))
 		require.Contains(t, f.runCommand(1, "rm", "--purge", bucket+"/encoded"), "archive/third")
+	})
+}
+
+func TestLostKeptVersionDoesNotPreventAGrant(t *testing.T) {
+	runWithFixture(t, 5, topology.Timing{Retention: 5 * time.Second}, func(t *testing.T, f *fixture) {
+		f.runCommand(0, "put", "-", bucket+"/inbox/file")
+		f.runCommand(0, "mv", bucket+"/inbox/file", bucket+"/shared/file")
+		f.runCommand(0, "bucket", "versioning", bucket, "on")
+		f.runCommand(0, "rm", bucket+"/shared/file")
+		file := f.writeBackup()
+		// The oldest version comes last, and is destroyed before its delete marker.
+		versions := regexp.MustCompile(`\b[0-9a-f]{32}\b`).FindAllString(f.runCommand(0, "ls", "--versions", bucket+"/shared/file"), -1)
+		require.Len(t, versions, 2)
+		f.runCommand(0, "rm", "--version", versions[1], bucket+"/shared/file")
+		time.Sleep(20 * time.Second)
+		f.restoreBackup(file)
+		f.runCommand(0, "admin", "accept-lost-commits", "--confirm")
+		f.runCommand(4, "get", "--timeout", "3s", "--version", versions[1], bucket+"/shared/file", "-")
+		f.NewLab(clustertest.LabOptions{Name: "guest", Grants: "other:read"})
+		f.runCommand(0, "grant", "create", bucket+"/shared", "--to", "guest", "--actions", "read", "--expires", "1h", "--timeout", "5s")
 	})
 }

@@ -1,6 +1,9 @@
 package grants
 
 import (
+	"bytes"
+	"io"
+	"math"
 	"testing"
 	"time"
 
@@ -70,20 +73,41 @@ func TestKnownBugRecipientIsRefusedARenamedFile(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.createGrant("shared/", "read,list", "1h")
 		sequencer := f.addLab("sequencer", "genomes:read+write")
-		sequencer.putLarge("private/sample")
+		data := sequencer.putLarge("private/sample")
 		sequencer.runCommand(0, "mv genomes/private/sample genomes/shared/sample")
-		f.applyConfig(f.Identity.RevokePeer(sequencer.session.Credentials.GetSelf()))
-		require.Contains(f, f.visitor.runCommand(0, "ls genomes/shared/"), "shared/sample")
 		segments := f.listSegments("shared/sample")
-		lowestServedCount := f.GetConfig().CountShares()
-		for _, id := range segments {
-			lowestServedCount = min(lowestServedCount, f.visitor.countServedShares(f.GetConfig().ListServers(), id))
+		requireReadable := func() {
+			f.requireServed(f.GetConfig().CountShares(), segments...)
+			require.True(f, f.visitor.runCommand(0, "get genomes/shared/sample -") == string(data), "the contents differ")
 		}
-		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.Positive(t, lowestServedCount) })
+		requireReadable()
+
+		f.applyConfig(f.Identity.RevokePeer(sequencer.session.Credentials.GetSelf()))
+		time.Sleep(5 * time.Second) // The servers' cached decisions expire.
+		require.Contains(f, f.visitor.runCommand(0, "ls genomes/shared/"), "shared/sample")
+		// Only a denial is the bug, and only the right contents are its fix.
+		contents, readErr := f.visitor.readObject("shared/sample")
+		if readErr == nil {
+			require.True(f, bytes.Equal(data, contents), "the contents differ")
+		} else {
+			require.ErrorIs(f, readErr, coset.ErrPermission)
+			require.NotErrorIs(f, readErr, coset.ErrUnavailable)
+		}
+		knownbug.ExpectFailure(f.T, func(t assert.TestingT) { assert.NoError(t, readErr) })
 
 		// A repetition of the grant is the remedy.
 		f.createGrant("shared/", "read,list", "1h")
 		time.Sleep(5 * time.Second)
-		f.requireServed(f.GetConfig().CountShares(), segments...)
+		requireReadable()
 	})
+}
+
+// readObject returns the contents of the current version of key.
+func (l *lab) readObject(key string) ([]byte, error) {
+	object, err := l.client.OpenObject(l.Context(), bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	defer object.Close()
+	return io.ReadAll(io.NewSectionReader(object, 0, math.MaxInt64))
 }

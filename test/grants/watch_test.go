@@ -74,6 +74,60 @@ func TestWatchHidesKeysBetweenAnExpiredGrantAndANewOne(t *testing.T) {
 	})
 }
 
+func TestRenewalOfAGrantLeavesNoGap(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		beforeGrant := f.owner.readCursor("genomes")
+		f.owner.runCommand(0, "put - genomes/shared/run/withdrawn")
+		f.owner.runCommand(0, "rm genomes/shared/run/withdrawn")
+		revokedID := f.createGrant("shared/run", "list", "1h")
+		cursor := f.visitor.readCursor("genomes/shared/run/")
+		f.owner.runCommand(0, "put - genomes/shared/run/new")
+		f.owner.runCommand(0, "put - genomes/shared/other/withdrawn")
+		f.owner.runCommand(0, "rm genomes/shared/other/withdrawn")
+		requireContinuousLog := func() {
+			require.Contains(f, f.visitor.runCommand(0, "watch --no-follow genomes/shared/run/ --after "+cursor), "shared/run/new")
+			f.visitor.requireGap("genomes/shared/run/", beforeGrant)
+		}
+
+		// A wider grant continues the access to the directory of its predecessor, and to no other.
+		f.createGrant("shared/", "read", "20s")
+		f.owner.runCommand(0, "grant revoke genomes "+revokedID)
+		requireContinuousLog()
+		f.visitor.requireGap("genomes/shared/", cursor)
+		f.visitor.requireGap("genomes/shared/other/", cursor)
+
+		f.createGrant("shared/run/", "list", "1h")
+		time.Sleep(25 * time.Second)
+		requireContinuousLog()
+	})
+}
+
+// requireGap requires that the changes of path after cursor are unknown to l, and that it learns no key with "withdrawn".
+func (l *lab) requireGap(path, cursor string) {
+	l.Helper()
+	output := l.runCommand(1, "watch --no-follow "+path+" --after "+cursor)
+	require.Contains(l, output, "gap")
+	require.NotContains(l, output, "withdrawn")
+}
+
+func TestGrantInheritsNoChangesFromOneThatDidNotShowThem(t *testing.T) {
+	runWithFixture(t, func(f *fixture) {
+		f.createGrant("written/", "write", "1h")
+		f.createGrant("sibling", "list", "1h")
+		f.owner.runCommand(0, "grant revoke genomes "+f.createGrant("revoked/", "list", "1h"))
+		signer := f.addLab("signer", bucket+":admin")
+		signer.runCommand(0, "grant create genomes/ended/ --to visitor --actions list --expires 1h")
+		f.applyConfig(f.Identity.RevokePeer(signer.session.Credentials.GetSelf()))
+		for _, prefix := range []string{"written/", "sibling2/", "revoked/", "ended/"} {
+			cursor := f.owner.readCursor("genomes")
+			f.owner.runCommand(0, "put - genomes/"+prefix+"withdrawn")
+			f.owner.runCommand(0, "rm genomes/"+prefix+"withdrawn")
+			f.createGrant(prefix, "list", "1h")
+			f.visitor.requireGap("genomes/"+prefix, cursor)
+		}
+	})
+}
+
 func TestFindAndExpireUnderAGrant(t *testing.T) {
 	runWithFixture(t, func(f *fixture) {
 		f.owner.runCommand(0, "put - genomes/shared/old --tag temporary=yes --metadata sample=P17")

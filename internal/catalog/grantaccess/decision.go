@@ -223,27 +223,45 @@ func (d *Decision) scanOwnGrants(recipient, bucket string, after []byte) iter.Se
 	}
 }
 
-// FindWatchStart returns when the oldest grant in force was created that lets peer watch the keys in bucket that start with prefix.
+// watchActions each allow the change log.
+const watchActions = grant.Read | grant.List
+
+// FindWatchStart returns since when grants have let peer watch, without interruption, the keys in bucket that start with prefix.
 // It returns 0 if its certificate does. A recipient must not learn the names that were deleted before that time.
 func (d *Decision) FindWatchStart(peer *identity.Peer, bucket, prefix string) (catalog.Timestamp, error) {
-	const actions = grant.Read | grant.List
 	refusal := peer.RequireGrant(peer.CanList(bucket), "read or list", bucket)
 	if refusal == nil || peer.Kind != identity.Client {
 		return 0, refusal
 	}
-	if err := d.checkListing(peer.Name, &catalog.ListRequest{Bucket: bucket, Prefix: prefix}, actions); isNoGrant(err) {
+	if err := d.checkListing(peer.Name, &catalog.ListRequest{Bucket: bucket, Prefix: prefix}, watchActions); isNoGrant(err) {
 		return 0, refusal
 	} else if err != nil {
 		return 0, err
 	}
 	startTime := catalog.Timestamp(math.MaxInt64)
 	for id, signed := range d.ScanRecipientGrants(peer.Name, bucket, listCoveringScopes(prefix)) {
-		if signed.Grant.Actions&actions == 0 || !objectpath.CoversListing(signed.Grant.Prefix, prefix) {
+		if signed.Grant.Actions&watchActions == 0 || !objectpath.CoversListing(signed.Grant.Prefix, prefix) {
 			continue
 		}
-		if record := d.FindGrant(bucket, id); record != nil && d.isInForce(record, id) {
-			startTime = min(startTime, record.CreatedAt)
+		record := d.FindGrant(bucket, id)
+		if record == nil || !d.isInForce(record, id) {
+			continue
+		}
+		for _, start := range d.ListAccessStarts(id, record) {
+			if objectpath.CoversListing(start.Directory, prefix) {
+				startTime = min(startTime, start.Time)
+			}
 		}
 	}
 	return startTime, nil
+}
+
+// listPredecessors returns the grants in force that let the recipient of created watch any keys in its bucket.
+func (d *Decision) listPredecessors(created *grant.Grant) (ids []grant.ID) {
+	for id, signed := range d.ScanRecipientGrants(created.Recipient, created.Bucket, nil) {
+		if signed.Grant.Actions&watchActions != 0 && d.isInForce(&catalog.GrantRecord{Signed: *signed}, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }

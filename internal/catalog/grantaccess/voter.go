@@ -136,6 +136,15 @@ func (v *Voter) VerifyMutation(peer *identity.Peer, mutation *catalog.Mutation) 
 	return nil
 }
 
+// ListPredecessorGrants returns commands.Request.PredecessorGrants for created. The state machine cannot verify their signers.
+func (v *Voter) ListPredecessorGrants(ctx context.Context, created *grant.Grant) (ids []grant.ID, err error) {
+	err = v.Check(ctx, func(d *Decision) error {
+		ids = d.listPredecessors(created)
+		return nil
+	})
+	return ids, err
+}
+
 // CheckCopySource is the leader's check of the format, and that peer may read source. Otherwise any lab could keep a purge unconfirmed.
 func (v *Voter) CheckCopySource(ctx context.Context, clusterMap *topology.Map, peer *identity.Peer, source *catalog.CopySource) error {
 	if err := clusterMap.RequireFormat6("the source of a copy"); err != nil {

@@ -68,6 +68,12 @@ func (s *Service) executeMutation(ctx context.Context, peer *identity.Peer, muta
 	if err := s.grants.VerifyMutation(peer, mutation); err != nil {
 		return nil, err
 	}
+	if mutation.CreateGrant != nil && s.getMap().HasFormat6() {
+		command.Request.PredecessorGrants, err = s.grants.ListPredecessorGrants(ctx, &mutation.CreateGrant.Signed.Grant)
+		if err != nil {
+			return nil, err
+		}
+	}
 	if source := mutation.GetCopySource(); source != nil {
 		if err := s.grants.CheckCopySource(ctx, s.getMap(), peer, source); err != nil {
 			return nil, err

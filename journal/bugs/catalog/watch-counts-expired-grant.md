@@ -8,6 +8,6 @@
 
 **Fix.** Only the grants in force count.
 
-**Cost.** If a grant expires after its successor was created, a cursor from before that creation gets a gap, although the access was continuous.
+**Cost.** A renewal then left a gap, which is [fixed](grant-renewal-leaves-a-gap.md) from format 6 on.
 
 **Test.** `TestWatchHidesKeysBetweenAnExpiredGrantAndANewOne`.

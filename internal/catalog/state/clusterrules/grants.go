@@ -56,6 +56,7 @@ func (t *Rules) CreateGrant(request *catalog.CreateGrantRequest) error {
 	if err := t.checkNotWithdrawing(request); err != nil {
 		return err
 	}
+	t.inheritAccessStarts(id, created)
 	t.StoreRecord(schema.MakeGrantCountKey(created.Bucket), bucketCount+1)
 	t.StoreRecord(schema.MakeGrantKey(created.Bucket, id), &catalog.GrantRecord{Signed: request.Signed, Creator: t.Request.Caller, CreatedAt: t.Counters.Time})
 	t.StoreRecord(schema.MakeRecipientGrantKey(created), &request.Signed)
@@ -183,6 +184,9 @@ func (t *Rules) ForgetGrant(expired *grant.Revocation) {
 		return
 	}
 	t.DeleteRecord(schema.MakeGrantKey(expired.Bucket, expired.ID))
+	if t.HasFormat6() {
+		t.DeleteRecord(schema.MakeAccessStartKey(expired.Bucket, expired.ID))
+	}
 	t.GrantGeneration++
 	if record.RevocationSequence != 0 {
 		t.DeleteRecord(schema.MakeKey(schema.TableRevocation, record.RevocationSequence))

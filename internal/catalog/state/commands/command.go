@@ -76,6 +76,8 @@ type Request struct {
 	// SourceStates is the result of the leader's probe for each version that the mutation acknowledges: those of a
 	// catalog.ConfirmVersionsRequest, or else one. It is empty if all are durable, and needs format 6.
 	SourceStates []catalog.SourceState `cbor:"130,keyasint,omitempty"`
+	// PredecessorGrants are the recipient's grants that the leader has found in force before the creation of another. It needs format 6.
+	PredecessorGrants []grant.ID `cbor:"235,keyasint,omitempty"`
 }
 
 // GetSourceState returns the element of SourceStates at index.

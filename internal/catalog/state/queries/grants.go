@@ -15,6 +15,7 @@ import (
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
+	"github.com/tinmoor/coset/internal/objectpath"
 )
 
 // ScanRecipientGrants yields recipient's unrevoked grants in bucket, expired ones included. Unless scopes is nil, it yields only
@@ -65,6 +66,14 @@ func (v *View) FindGrant(bucket string, id grant.ID) *catalog.GrantRecord {
 		return record
 	}
 	return nil
+}
+
+// ListAccessStarts returns the creation of the grant id with record, and the earlier starts that it has inherited from its predecessors.
+func (v *View) ListAccessStarts(id grant.ID, record *catalog.GrantRecord) []schema.AccessStart {
+	stored := &record.Signed.Grant
+	var starts []schema.AccessStart
+	v.LoadRecord(schema.MakeAccessStartKey(stored.Bucket, id), &starts)
+	return append(starts, schema.AccessStart{Directory: objectpath.GetCoveredDirectory(stored.Prefix), Time: record.CreatedAt})
 }
 
 // ScanGrants yields the grants of bucket with an ID above after, or all if that is empty.
@@ -167,6 +176,7 @@ func (v *View) isOfUpload(id segment.ID, upload catalog.UploadID) bool {
 }
 
 // ListUnnamedSegments returns the segments of whole current versions that have no statement for their key which isNamed accepts.
+// It omits the kept versions with a segment that is unconfirmed since a restore.
 func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func(name *grant.Name) bool) *catalog.UnnamedPage {
 	page, scannedCount, size := new(catalog.UnnamedPage), 0, 0
 	for recordKey, entry := range v.scanNameableEntries(request) {
@@ -185,6 +195,11 @@ func (v *View) ListUnnamedSegments(request *catalog.UnnamedRequest, isNamed func
 			continue
 		}
 		ids := slices.AppendSeq([]segment.ID{object.Head}, v.ScanListedSegments(object.PartList)) // Tags always have the statement of their writer.
+		// A version that a restore has lost cannot be opened. No recipient reads a kept one, so it must not prevent a grant.
+		if request.IsKept && slices.ContainsFunc(ids, func(id segment.ID) bool { return v.IsUnconfirmed(v.RequireSegment(id)) }) {
+			scannedCount += len(ids)
+			continue
+		}
 		for _, id := range ids {
 			if !v.HasName(id, version.Key, isNamed) {
 				version.Segments = append(version.Segments, v.RequireSegment(id).Record)

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"github.com/tinmoor/coset/internal/catalog"
 	"github.com/tinmoor/coset/internal/coding/segment"
 	"github.com/tinmoor/coset/internal/grant"
 	"github.com/tinmoor/coset/internal/identity"
@@ -35,6 +36,21 @@ func (r *WithdrawalRecord) Covers(bucket string) bool {
 
 func MakeWithdrawalKey(key identity.PublicKey) []byte {
 	return append(MakeKey(TableWithdrawal), key[:]...)
+}
+
+// TableAccessStart maps a bucket, 0 and a grant's ID to the []AccessStart that the grant has inherited. It is empty before format 6.
+const TableAccessStart = 235
+
+// AccessStart says since when a recipient has been able to list the keys below Directory without interruption.
+type AccessStart struct {
+	_ struct{} `cbor:",toarray"`
+	// Directory is empty or ends in a slash.
+	Directory string
+	Time      catalog.Timestamp
+}
+
+func MakeAccessStartKey(bucket string, id grant.ID) []byte {
+	return append(MakeBucketPrefix(TableAccessStart, bucket), id[:]...)
 }
 
 // RevocationSurveyKey exists from a restore until the leader has collected the revocations that the backup lacks.
