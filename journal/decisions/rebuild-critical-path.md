@@ -10,6 +10,8 @@ With one server per machine, 0.5.0 rebuilds a server at 82 MB/s and a group at 1
 
 The smallest cluster for these has one placement on 75 machines, 7 more groups of zone 0 on one machine each, and 5 gateways.
 
+A group's rebuild loads the same 60 helpers there that Tinmoor spreads over 480. So a second cluster asks what 40 groups reach: the lost group has 15 machines, and each other group one of 8 cores.
+
 ## Method
 
 Group 0 and the other groups of its zone had 4 cores per machine, and the other servers 2. Zones were 20 ms apart. Each server held 3.8 GB, stored in S3 parts of 8 MiB by gateways that a patch restricted to one placement.
