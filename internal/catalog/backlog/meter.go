@@ -29,6 +29,8 @@ const (
 	busyDuration = time.Second
 	// maxBurstDuration is how long a voter may be busy before its denials end operations in Gate.Admit, instead of delaying them.
 	maxBurstDuration = time.Second
+	// minSaturatedDuration exceeds the burst in which all watches of a directory read one change.
+	minSaturatedDuration = 2 * time.Second
 )
 
 // waitLimit is reached by a wait that lasts duration, and during which requestCount requests of labs are dispatched. A refusal does not
@@ -190,6 +192,14 @@ func (m *Meter) IsBusy() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return wait.GetMonotonicTime() < m.busyEndTime
+}
+
+// IsSaturated reports whether the voter is busy, and its requests have kept reaching busyLimit for minSaturatedDuration.
+func (m *Meter) IsSaturated() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	lastReachedTime := m.busyEndTime - busyDuration
+	return wait.GetMonotonicTime() < m.busyEndTime && lastReachedTime-m.busyStartTime >= minSaturatedDuration
 }
 
 // newBusyMark returns the body that marks the response of a busy voter. Clients of release 0.5.0 ignore it.

@@ -139,7 +139,7 @@ func (s *Service) registerChangeQueries() {
 	// Watches ask for no permit, so a busy voter limits their rate. The meter also counts the refused ones.
 	inline := func(ctx context.Context, request *transport.Request) (transport.Response, error) {
 		response, err := handlers.Inline(ctx, request)
-		if s.admission.cores.IsBusy() && !s.changes.AllowWhileBusy() {
+		if s.admission.cores.IsSaturated() && !s.changes.AllowWhileBusy() {
 			return transport.Response{}, changelog.ErrBusyVoter
 		}
 		return response, err

@@ -15,6 +15,8 @@ Refusing only the watches without a slot had left none succeeding: a watch that 
 
 **Cost.** While the voters are busy, more than about 6,000 watches get their changes minutes late. A watch learns of a restore or of its lost grant up to 20 s later if only other directories change.
 
+A tester showed that the burst of 2,000 watches after one put made a voter busy, so that many paused for a minute. The limit now applies only after 2 s of saturation.
+
 **Remains.** Each watch still reads every change of its bucket once, on three voters. So 100,000 watches of a busy bucket still keep those two cores busy. Only the benchmark covers the third fix.
 
-**Tests.** `TestChangeWakesOnlyTheWatchesOfItsDirectories`, `TestPagesJoinWithoutAGapAndATrimmedCursorHasOne`.
+**Tests.** `TestBurstIsNoSaturation`, `TestChangeWakesOnlyTheWatchesOfItsDirectories`, `TestPagesJoinWithoutAGapAndATrimmedCursorHasOne`.
