@@ -8,7 +8,7 @@ Each row has a target, its limit and the designs that were measured. Unless a fi
 | Gateway CPU-s per GB with s5cmd: read | 2.6 (2.4 to 2.8) | 2.2 (2.0 to 2.6) | 3 | 1.8 | Below |
 | The same: write | 9.9 (9.6 to 11.2) | 6.1 (5.8 to 6.5) | 7.5 | 5.5 | Below |
 | The same in `make bench-disks`, quiet: read; write | 6.8; 18 | 6.4; 9.5 | | | Below |
-| Read seeks per server and GB, quiet | 163 | 22 | 25 | 12 | [The manual](../../docs/benchmarks.md#hard-disks) |
+| Read seeks per server and GB, quiet | 163 | 22 | 25 | 12 | [Earlier figures](../reviews/earlier-figures.md#modelled-hard-disks) |
 | Write seeks | 191 in `make bench-disks` | **61** there; 36 to 46 in virtual time | 40 | 37 | [sync-groups.md](sync-groups.md) |
 | Catalog per voter at 2 PB | 39 GB | 1.9 GB | 2 GB | 0.5 GB | 954 bytes per file of 1 GB; [manifests.md](manifests.md) |
 | Round trips: cold put; cold get; part; completion | 9; 6; 3; 7 | 5; 4; 2; 2 | 5; 4; 2; 2 | 4; 4; 2; 2 | `TestRoundTripsAndConnectionsOfNewClients`, `TestRoundTripsOfMultipartUpload` |

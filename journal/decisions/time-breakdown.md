@@ -115,7 +115,7 @@ stolen time and 250 MB with it, so the start of a transfer is part of that. The 
 
 ## On one machine against 790e806
 
-`make bench-disks FLAGS='-files 10 -scenarios main,idle-server'` on 32 vCPUs, in three alternating runs. [The manual](../../docs/benchmarks.md#hard-disks) has the figures of d33e477a. In its third run the
+`make bench-disks FLAGS='-files 10 -scenarios main,idle-server'` on 32 vCPUs, in three alternating runs. [This table](../reviews/earlier-figures.md#modelled-hard-disks) has the figures of d33e477a. In its third run the
 virtual CPUs waited 651 s for their host, against at most 110 s in the others, and most of its worst values are from that run. Before the readahead followed the page cache and a range became one batch, at fca1962,
 the mix read 849 MB/s with a median of 2.7 s, cold ranges reached 70 per second, and a server was rebuilt at 29 MB/s. These runs measure all changes together.
 

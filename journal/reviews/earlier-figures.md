@@ -360,7 +360,7 @@ CPU-seconds of all participants per rebuilt GB, in one process, without handshak
 
 ## The three versions on a shared disk
 
-[The manual's table](../../docs/benchmarks.md#three-versions) is from tmpfs, at 795b4f95. Two earlier sets of 3 alternating runs used the machine's disk, whose rate varies by a factor of 2 between runs. In the second set the
+[The table below](#the-main-job-on-tmpfs) is from tmpfs, at 795b4f95. Two earlier sets of 3 alternating runs used the machine's disk, whose rate varies by a factor of 2 between runs. In the second set the
 virtual CPUs also waited 100 to 2,800 s for their host. Cells are the three runs.
 
 | Work | Set | 7e3a3ec | 790e806 | a96c1955 in set 1, and 19bc9a52 in set 2 |
@@ -373,3 +373,35 @@ virtual CPUs also waited 100 to 2,800 s for their host. Cells are the three runs
 | | 2 | 25.1, 10.2, 10.6 | 14.9, 11.0, 11.1 | 10.5, 9.5, 9.3 |
 
 Large writes on that disk were slower than 790e806's in all six pairs, and the cause was not found. On tmpfs their ranges overlap. The slow rebuild of set 1 [was fixed](../decisions/rebuild-on-machines.md).
+
+## Release 0.5.0 against 0.4.0
+
+Medians and ranges of 3 alternating runs on 32 vCPUs.
+
+### The main job on tmpfs
+
+With [the manual's method](../../docs/benchmarks.md#three-versions).
+
+| Work | First version (7e3a3ec) | 0.4.0 | 0.5.0 |
+|---|---|---|---|
+| Large reads, GB/s | 2.6 (2.5–2.6) | 4.0 (3.9–4.2) | 4.1 (4.0–4.3) |
+| Large writes, GB/s | 1.7 (1.0–1.8) | 2.5 (1.8–2.8) | 2.2 (2.1–2.5) |
+| Rebuilding a group plus 2 under 4 GB of files, s | 8.6 (7.7–10.1) | 9.9 (9.8–11.0) | 8.4 (8.3–8.9) |
+| 4 KB, reads/s | 6,547 (6,136–6,743) | 12,612 (12,060–13,163) | 11,475 (11,339–11,659) |
+| 4 KB, writes/s | 3,669 (3,654–3,871) | 4,673 (4,544–4,798) | 4,434 (4,159–4,471) |
+
+### Modelled hard disks
+
+With [the manual's method](../../docs/benchmarks.md#hard-disks).
+
+| Work | 0.4.0 | 0.5.0 |
+|---|---|---|
+| Storing 2.6 GB, s | 6.8 (6.3 to 7.0) | 2.9 (2.7 to 4.2) |
+| Seeks per server and GB: write; read | 191 (191 to 195); 163 (162 to 170) | 60 (60 to 62); 22 (19 to 23) |
+| Gateway CPU-seconds per GB, with the delay model: write; read | 18 (18 to 23); 6.8 (6.4 to 7.4) | 9.5 (9.5 to 13); 6.4 (6.3 to 13) |
+| Mix: reads, MB/s; their p50 in s | 409 (397 to 411); 0.80 (0.80 to 0.81) | 1,007 (1,005 to 1,062); 0.46 (0.40 to 1.5) |
+| Cold ranges at 30% of the disks' time, per second; p99 in ms | 82 (82 to 83); 58 (58 to 60) | 85 (85 to 86); 61 (58 to 82) |
+| A server's rebuild of 63 MB without clients, MB/s | 15 (12 to 15) | 31 (31 to 35) |
+| Its CPU-seconds per GB, without the verification | 300 (285 to 420) | 328 (316 to 333) |
+
+The mix's rate follows from the disk time of a lone transfer, so 0.5.0 is offered more. Its rebuild includes the verification, which 0.4.0 does later, and is bound by the cores.
