@@ -16,10 +16,12 @@
 - [A write that resembled an earlier one got 200 and was not stored](catalog/false-repetition.md)
 - [fetch-lineage --force ended an upgrade beside running old voters](catalog/forced-lineage-diverges-voters.md)
 - [A full cluster replaced no dead voter](catalog/full-cluster-keeps-dead-voter.md)
+- [The renewal of a grant failed the recipient's running listing](catalog/grant-renewal-leaves-a-gap.md)
 - [The loss of a group fails the puts that are at their commit](catalog/group-loss-fails-puts-at-their-commit.md)
 - [A power loss that destroyed a group plus 2 needed a confirmed recovery](catalog/group-loss-in-power-loss.md)
 - [Idle watches of a busy bucket saturated the voters](catalog/idle-watches-saturate-voters.md)
 - [An invited server was its own confirmation](catalog/invited-server-confirms-itself.md)
+- [A new voter gets one chunk per round trip](catalog/join-sends-one-chunk-per-round-trip.md)
 - [Records of large grants blocked the audit log](catalog/large-audit-records.md)
 - [Late audit records made `--since` skip others](catalog/late-audit-records.md)
 - [A learner with a blocked disk kept a change of voters running for ever](catalog/learner-without-progress.md)
@@ -66,11 +68,13 @@
 - [Counts that a lab controls made single commands and queries long](catalog/unbounded-commands-and-queries.md)
 - [Voters with outdated certificates blocked a recovery and a restore](catalog/untrusted-voters-block-recovery.md)
 - [A paged listing of versions omitted one](catalog/version-listing-omits-version.md)
+- [Puts that wait for new voters saturate the others](catalog/waiting-puts-saturate-the-voters.md)
 - [`watch` showed the keys of a time without a grant](catalog/watch-counts-expired-grant.md)
 - [A client's watches filled its connection, and starved its other watches](catalog/watches-fill-their-connection.md)
 - [Idle watches took the voters' request memory](catalog/watches-take-request-memory.md)
 - [A withdrawn version could be moved and retagged, and ended a search](catalog/withdrawn-version-stays-usable.md)
 - [The write grant erased the tags of kept versions](catalog/writer-erases-kept-tags.md)
+- [The return of a zone saturates the voters (open)](catalog/zone-return-saturates-the-voters.md)
 
 ## `certificates`
 
@@ -148,11 +152,13 @@
 - [One reset of a client's connections failed a long stream](client/connection-reset-fails-stream.md)
 - [A low descriptor limit looked like silent servers](client/descriptor-limit-blames-servers.md)
 - [A destination's `io.EOF` ended a read without an error](client/destination-eof-ends-read.md)
+- [The labs' dials keep an overloaded machine down](client/dials-keep-an-overloaded-machine-down.md)
 - [A gateway with many downloads discarded most of what it fetched](client/downloads-discard-fetches.md)
 - [A read timed out although a needed server had been reachable for 5 s](client/failed-dial-repeated-late.md)
 - [Frozen servers stopped all uploads and doubled a gateway's memory](client/frozen-servers-stall-uploads.md)
 - [The largest timeout failed reads on a healthy cluster](client/largest-timeout-overflows.md)
 - [A listing had no name of a file that was renamed meanwhile](client/listing-omits-renamed-file.md)
+- [A lost kept version refused every `grant create` of its prefix](client/lost-kept-version-refuses-grant.md)
 - [An append on a mount dropped metadata, reverted tags and copied a withdrawn version](client/mount-append-changes-more-than-contents.md)
 - [One job's append stored the lines of a killed job](client/mount-append-stores-lines-of-killed-job.md)
 - [A mount stored the fragment of a killed job](client/mount-commits-before-last-close.md)
@@ -177,6 +183,7 @@
 - [A multipart object with full metadata and a tag could not be rewritten](client/rewrite-refuses-full-metadata.md)
 - [A rolling restart failed a slow stream](client/rolling-restart-fails-stream.md)
 - [`Put` failed for a section that ends past its file](client/section-reader-past-end.md)
+- [Short-lived files counted as renamed](client/short-lived-files-look-renamed.md)
 - [`Put` of a slow stream ignored its context](client/slow-stream-ignores-context.md)
 - [A slow move to another bucket destroyed a newer version](client/stale-move-destroys-newer-version.md)
 - [A stalled entropy device hung every write](client/stalled-entropy-device.md)
@@ -300,6 +307,7 @@
 
 - [A full cluster ignored added groups](repair/added-group-unused-when-full.md)
 - [A blocked move alternated between two targets](repair/blocked-move-alternates-targets.md)
+- [A rebuild's bursts doubled the read p99 on a host with many servers](repair/bursts-on-a-shared-host.md)
 - [A change of coordinator started a move to a group without room](repair/coordinator-change-forgets-space.md)
 - [A dead group never moved while 2 servers of another group were down](repair/dead-group-never-moves.md)
 - [A drain accepted a full group as its receiver](repair/drain-accepts-full-receiver.md)
@@ -309,6 +317,7 @@
 - [A move in two zones left a target that had room](repair/faster-target-counts-shares-twice.md)
 - [A scrub finding returned after `admin check`](repair/finding-returns-after-admin-check.md)
 - [A slot's holder was chosen without regard to room or completeness](repair/holder-chosen-without-room-or-check.md)
+- [Repair almost stopped on a host without free cores](repair/host-without-free-cores.md)
 - [An isolated coordinator in the leader's group stopped that group's repair](repair/isolated-coordinator-beside-leader.md)
 - [Two liars got three right shares quarantined](repair/key-blocks-frame-right-shares.md)
 - [The masked values of a global job exceeded the limit of a message](repair/masked-values-exceed-a-message.md)

@@ -88,6 +88,7 @@
 - [The share format](share-format.md)
 - [31 million shares on a server](share-index.md)
 - [The share store](share-store.md)
+- [Reads during a rebuild with 600 servers on one host](shared-host-load.md)
 - [A short queue on a lab's link](short-queue.md)
 - [Reads that a past reader cannot forge](signed-rows.md)
 - [The simulation](simulation.md)

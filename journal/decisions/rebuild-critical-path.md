@@ -78,3 +78,33 @@ So a group with two slow servers is passed over.
 
 Large windows cost a short rebuild more in page faults than they save, which is why a cluster on one host had a quarter of them. Every window now starts at that quarter, and grows by an eighth of each job that leaves it.
 A server's rebuild reaches its full rate after about 4 s.
+
+## Against 0.5.0
+
+A second set of machines, with 3 GB per server and all disks capped at 150 operations and 200 MiB per second. The releases alternated on the same data, three times each, with cold page caches. The new code is f1269a2a.
+A rate counts from 8 s after the first job, over 20 to 40 s. A p99 is that of 1,000 to 2,600 ranges, in an open loop, and a refusal counts as 30 s. All machines sent and received 244 MB/s at once in the median, and the slowest 142.
+
+| Work | 0.5.0 | Now | Target |
+|---|---|---|---|
+| 130 cold ranges per second, healthy: p99 | 22% refused in each run | 38; 55; 45 ms, at 110 reads per second of the median disk | |
+| The same beside a server's rebuild: p99 | 31% and 5% refused; 1,447 ms | 87; 96; 84 ms, and no refusal | 1.5 times; measured 2.3, 1.7, 1.9 |
+| Its MB/s | 10; 15; 30 | 47; 20; 21 | |
+| 55 ranges per second beside it: p99 | 104; 117; 119 ms | 65; 83; 87 ms, against 38 in one healthy run | 1.2 times; measured 1.7, 2.2, 2.3 |
+| Its MB/s | 97; 73; 69 | 76; 51; 44 | 90 |
+| A server without clients, MB/s | 83; 89; 100 | 91; 87; 110 | 150 |
+| A group, MB/s per target | 19; 18; 18 | 25; 22; 27 | Half of 39 with fixed roles, or of 84 with rotating ones |
+| A group among 40, MB/s per target | 18; 22; 25 | 32; 34; 37 | |
+
+Single runs on the first set of machines were better. With a cap on bytes only, a server was rebuilt at 136 MB/s from its first job to its last, where the old code had 112 under both caps. Beside 55 ranges per second the
+ratio was 1.35 at 61 MB/s. Beside 130 the p99 was 47 ms at 42 MB/s, and an earlier healthy run had 48.
+
+## What stands in the way
+
+| Gap | Measurement | Designs |
+|---|---|---|
+| A server: 87 to 136 MB/s | A local job needs all 14 helpers, and a member without a role still receives 0.9 and sends 1 byte per byte, through a tunnel in user space. In these runs one or two members lost 20 to 37% of their time, and the disks were at 85 of 127 reads per second | The old window, and the new one with slow members spared: the rows above. A global job could omit a slow member, but would cross the links between zones |
+| With clients: 44 to 76 MB/s | The queue's estimate of a cap only falls at a stall, and a pause of the machine looks like one. In one run a single helper was last in 321 of 370 jobs, at 87 operations per second | [A fixed quarter, and idle time](disk-time.md): the rows above. The quarter is faster, and refuses reads |
+| The p99 ratio: 1.35 to 2.3 | The median stays at 28 to 32 ms. We did not separate the disks' stalls from the machines' pauses, which grow with the load: stolen time on group 0 rose from 2 to 11% of a core in the median | The same two |
+| A group: 22 to 37 MB/s | Machines use half of their cores. A job waits for the slowest of 75 to 165 machines in each of five steps, and takes 1.3 to 2 s, while 224 MiB hold 38 to 60 MB of ranges | The table of designs. Twice the memory gave up to a half more, and would exceed the planned 1 GiB |
+
+**Cost.** A server of a cluster on one host now peaks at 443 MB in a rebuild, in place of 139. On separate machines the largest had 546 MB.

@@ -5,6 +5,7 @@
 - [Measuring again after signed rows](benchmarks.md)
 - [Check of the catalog's lineage](catalog-lineage-check.md)
 - [Decisions on 36 contradictions in the manual of 0.5.0](contradictions.md)
+- [The cost of release 0.6.0](cost-of-release-0.6.md)
 - [A second check of the takeover by a spare](dead-servers-proof.md)
 - [Figures that left the manual](earlier-figures.md)
 - [What earlier releases added and fixed](earlier-releases.md)
