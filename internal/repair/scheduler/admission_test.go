@@ -38,6 +38,8 @@ func TestJobsFitInTheMemoryLimitWithAnyLanes(t *testing.T) {
 			},
 		})
 		f.memoryLimit = memoryLimit
+		// The jobs of a new window are so small that one lane fits.
+		f.hasGrownWindows = true
 		written := f.writeSegment(dimension, segment.KeyBlockSize+500*segment.BlockSize, f.Config.ListGroupServers(0)...)
 		f.startScheduler(0)
 		f.waitForShares(0, written)

@@ -30,6 +30,7 @@ type fixture struct {
 	// fullSurveyInterval and the fields up to placementIDs are set before startScheduler.
 	fullSurveyInterval time.Duration
 	memoryLimit        int
+	hasGrownWindows    bool
 	logger             *slog.Logger
 	scrubber           scheduler.Scrubber
 	beforeList         func(afterSequence uint64)
@@ -138,6 +139,9 @@ func (f *fixture) startScheduler(group topology.GroupID) {
 		f.update(func() { view = membership.View{IsCoordinator: true, Members: slices.Clone(f.members)} })
 		return view
 	}, FullSurveyInterval: f.fullSurveyInterval, Logger: f.logger, Scrubber: f.scrubber, MemoryLimit: f.memoryLimit})
+	if f.hasGrownWindows {
+		f.scheduler.GrowWindows(1)
+	}
 	ctx := f.t.Context()
 	var goroutines sync.WaitGroup
 	f.t.Cleanup(goroutines.Wait)

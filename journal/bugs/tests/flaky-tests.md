@@ -87,3 +87,6 @@ Those ran 6 to 26 times, mostly with `randomizeScheduler` set. After the fixes b
 | `TestJoinFinishesAfterEveryVoterHasRestarted` | 26 | 3 or 4 terms, of 5 |
 
 These counts do not exclude a failure in one run of 500.
+
+`TestJobsFitInTheMemoryLimitWithAnyLanes` failed once after windows began to start small. Its jobs were then too small to be halved, and it passed only when the last one was a remainder.
+It now starts with grown windows, and has the same limit, data and assertions. In 12 runs, 512,000 bytes became 208,896 each time.
